@@ -143,6 +143,8 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Holding a bot back by the other answers' tail](holding-a-bot-back.md) | When is a bot cut, if the node itself still has time? |
 | [Handovers in a sale](handovers-in-a-sale.md) | What moves primaries in a sale, and what do its bad checks wait for? |
 | [Floods, bots and firewalls over channels](floods-over-channels.md) | What do floods, bots and firewalls do to checks in datagrams? |
+| [Debts](debts.md) | How does an update that a check has counted stay flagged until the log has it or its mark? |
+| [Shadow values in spare time](shadow-values-in-spare-time.md) | When does a shadow value ride with its check, and when does it wait? |
 
 ## Limits and attacks
 
@@ -152,6 +154,9 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Running out of room](running-out-of-room.md) | How does a node keep working, and recover, on a full disk? |
 | [Chosen hashes](chosen-hashes.md) | What stops a client from choosing keys or IDs that collide? |
 | [Guarding the port](guarding-the-port.md) | How are web pages and idle connections kept out, and administrative acts logged? |
+| [Work by time](work-by-time.md) | How does a primary keep its secondaries from falling behind a costly key? |
+| [Outgrown nodes](outgrown-nodes.md) | What does a returning node do when its shards no longer fit its memory? |
+| [Objects on trial](objects-on-trial.md) | Which objects may the `extend` right fill? |
 
 ## History, files and streams
 
@@ -185,6 +190,11 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [A topic as a source of rows](reading-a-topic-again.md) | How do a top-up and a fill read a period from a topic? |
 | [Ending a gap from its own minutes](top-ups.md) | How does a gap end without a whole bucket's events? |
 | [One seeded test of imports, streams, erasures and archives](one-test-of-the-whole.md) | How are imports, streams, erasures and archives tested together, and what did that find? |
+| [What a file's key means](what-a-files-key-means.md) | Why is a doubtful spelling refused, and not converted? |
+| [Cures and histories](cures-and-histories.md) | Which cure ends a gap, and on which history may a job end? |
+| [Alerts in order](alerts-in-order.md) | How does a consumer check its records without changing their partition's order? |
+| [What a broker's answer proves](what-a-broker-proves.md) | Which answers of a broker may move a stream, or make it current? |
+| [Following a database](following-a-database.md) | What does a table need of a change record, and how do loads and changes keep their order? |
 
 ## Clients and interfaces
 
@@ -252,8 +262,8 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
-- [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
 - [A change of the schema during an upgrade flags shards for 40 s](bugs/a-schema-change-during-an-upgrade-flags-shards.md)
+- [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
 
 ### Partly fixed
 
@@ -303,11 +313,13 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A bot used up the turns of its neighbours' alerts](bugs/a-bot-used-up-its-neighbours-alerts.md)
 - [A bot whose checks are held back fails other checks through its events](bugs/a-held-back-bots-events-fail-other-checks.md)
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
+- [A brisk rolling restart is taken for an unclean election](bugs/a-brisk-rolling-restart-looks-unclean.md)
 - [A bulk erasure filled a node's memory, and then its disk](bugs/a-bulk-erasure-fills-a-nodes-memory.md)
 - [A burst passes a limit on a value with `over`](bugs/burst-passes-a-limit-over-members.md)
 - [A burst that is stamped just too early passes its limit, with no flag](bugs/a-burst-that-is-just-too-early-passes.md)
 - [A burst that mixes both ways of saving passes a limit on a healthy cluster](bugs/mixed-saves-pass-a-limit.md)
 - [A busy entity's set counts a member twice](bugs/a-busy-set-counts-a-member-twice.md)
+- [A busy gateway drops the attempts whose derived field overflows](bugs/a-busy-gateway-drops-attempts-whose-field-overflows.md)
 - [A busy merchant stays hot while nodes stall](bugs/a-busy-merchant-stays-hot-while-nodes-stall.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
 - [A call fails just as its client moves to a promoted region](bugs/a-call-fails-just-as-its-client-moves.md)
@@ -333,12 +345,17 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A check that saves first can have answers beside `unknown`](bugs/answers-come-beside-an-unknown-event.md)
 - [A check that saves first fails when one node freezes during a change of the schema](bugs/a-check-fails-for-a-freeze-at-a-schema-change.md)
 - [A check waits for a second after its shard has moved](bugs/a-check-waits-a-second-after-its-shard-has-moved.md)
+- [A check was told `duplicate` for an event that was too large to send](bugs/a-too-large-event-is-called-a-duplicate.md)
+- [A check without a time crashes the node or the gateway that runs it](bugs/a-check-without-a-time-crashes-its-node.md)
 - [A check's answers lack its refused event](bugs/a-checks-answers-lack-its-refused-event.md)
 - [A check's event that ends rejected can flag its entity, and no log names it](bugs/an-entity-stays-flagged-with-all-its-events.md)
+- [A check's only try was told `duplicate`](bugs/a-tail-that-is-logged-again-makes-a-first-try-a-duplicate.md)
 - [A checkpoint that can't be read is never replaced](bugs/an-unreadable-checkpoint-stays.md)
 - [A clean stop dropped the queued log lines](bugs/a-clean-stop-dropped-queued-log-lines.md)
 - [A clean stop drops the unsaved events of a copy that has moved](bugs/a-clean-stop-drops-a-moved-copys-events.md)
+- [A client gives up its oldest events unsent, behind one young update](bugs/a-young-update-blocks-overdue-ones.md)
 - [A client reads a padded handshake one byte at a time](bugs/a-handshake-is-read-bytewise.md)
+- [A client that was generated from the OpenAPI description got empty answers](bugs/a-generated-client-gets-empty-answers.md)
 - [A column that mostly agrees with an optional field flags a healthy stream](bugs/a-column-that-mostly-agrees-flags-a-healthy-stream.md)
 - [A confirmation ends the flag that another mapping raised](bugs/a-confirmation-ends-another-mappings-flag.md)
 - [A connection is replaced before its path is judged](bugs/a-connection-is-replaced-before-its-path-is-judged.md)
@@ -346,26 +363,37 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A connector's envelope made every null ambiguous](bugs/an-envelope-makes-every-null-ambiguous.md)
 - [A connector's own time in the ID doubles a resend](bugs/a-send-time-in-the-id-doubles-a-resend.md)
 - [A consumer accepts a `--rename` that finds nothing](bugs/consume-accepts-a-rename-that-finds-nothing.md)
+- [A consumer logs card numbers](bugs/a-consumer-logs-a-records-values.md)
+- [A consumer loops on a compacted topic of dead letters](bugs/a-compacted-topic-refuses-dead-letters.md)
+- [A consumer often can't start beside one dead broker](bugs/a-consumer-cannot-start-beside-a-dead-broker.md)
 - [A consumer reads its topic's settings only when it starts](bugs/a-topics-settings-are-read-only-once.md)
 - [A consumer stops while nothing reads its log](bugs/a-stalled-log-stops-a-consumer.md)
 - [A consumer whose coordinator is silent idles, and outlives SIGTERM](bugs/a-consumer-outlives-sigterm.md)
+- [A consumer with alerts saves a partition out of order](bugs/alerts-reorder-a-partition.md)
 - [A consumer with too few rights left a stream that nobody read](bugs/an-alerts-token-left-a-stream-behind.md)
 - [A context in the registry's URL finds no schema, and a rate limit stops a stream](bugs/a-named-context-finds-no-schema.md)
 - [A copy passes for the holder of deposits that it doesn't have](bugs/a-copy-passes-for-a-holder.md)
 - [A copy that is catching up holds checks](bugs/a-copy-that-catches-up-holds-checks.md)
+- [A count with groups let a repair remove saved events](bugs/a-count-with-groups-let-a-repair-remove-events.md)
+- [A counted event ended rejected, with no log line and no flag](bugs/a-rejection-overtakes-its-checks-answer.md)
+- [A counter's groups escaped the guards on spellings](bugs/a-counters-groups-escaped-the-guards-on-spellings.md)
 - [A cut in `init` leaves a dead cluster](bugs/a-cut-in-init-leaves-a-dead-cluster.md)
 - [A cut-off node refuses new tokens, and misleads `drain`](bugs/a-cut-off-node-misleads.md)
 - [A dead letter flags its entities for their whole windows](bugs/a-dead-letter-flags-whole-windows.md)
+- [A dead letter flags nothing if it reuses an ID, or has an overlong value](bugs/a-dead-letter-flags-nothing.md)
 - [A dead letter said that it didn't count, and did](bugs/a-dead-letter-that-counts.md)
 - [A dead letter with an unreadable time leaves some objects complete](bugs/an-unreadable-time-rules-out-a-derived-condition.md)
 - [A delete or a snapshot's row counts if its mark is `t` or `1`](bugs/a-delete-marked-t-counts.md)
+- [A delete, a changed key or a TRUNCATE left a table's row](bugs/a-delete-or-a-changed-key-left-a-tables-row.md)
 - [A deposed primary's schema entry overtakes pending events](bugs/an-old-schema-entry-overtakes-pending-events.md)
 - [A deposit saves a duplicate again](bugs/a-deposit-saves-a-duplicate-again.md)
 - [A deposit stays in its primary's zone](bugs/a-deposit-stays-in-its-primarys-zone.md)
 - [A derived `''` is absent for objects, but present for other derived fields](bugs/empty-derived-string-is-both-absent-and-present.md)
 - [A disjoint chunk that was sent again counted twice for a type that had been filled since](bugs/a-resent-chunk-doubles-a-new-type.md)
 - [A disk with no inodes left is not seen as full](bugs/a-disk-without-inodes-is-not-full.md)
+- [A doubling kept an erased key in the archive](bugs/a-doubling-kept-an-erased-key-in-the-archive.md)
 - [A drain ends before its node's counted events are safe](bugs/a-drain-ends-before-its-nodes-events-are-safe.md)
+- [A drain never ended while the cluster had rules 7](bugs/a-debt-holds-up-a-drain-in-an-upgrade.md)
 - [A drain or a clean restart after a crash drops deposits](bugs/a-planned-change-drops-deposits.md)
 - [A dropped field halts a declared stream](bugs/a-dropped-field-halts-a-declared-stream.md)
 - [A failed entry forgot an event that was nearly too early](bugs/a-failed-entry-forgot-a-nearly-early-event.md)
@@ -385,6 +413,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A fill forgets dead letters without a key](bugs/a-fill-forgets-dead-letters-without-a-key.md)
 - [A fill forgets that a stream lacked a value](bugs/a-fill-forgets-a-lacked-value.md)
 - [A fill is refused after an import of erased rows](bugs/a-fill-is-refused-after-an-import-of-erased-rows.md)
+- [A fill of an added type took wrong files](bugs/a-fill-of-an-added-type-took-wrong-files.md)
 - [A fill or a `--disjoint` import goes on after a repair](bugs/a-job-goes-on-after-a-repair.md)
 - [A fill that reaches further back forgets expired marks](bugs/a-fill-forgets-expired-marks.md)
 - [A filled object is complete though it lacks dead letters](bugs/a-fill-forgets-dead-letters.md)
@@ -408,6 +437,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A gateway misses a hot key that is derived](bugs/a-gateway-misses-a-derived-hot-key.md)
 - [A gateway serves its metrics to a revoked token](bugs/a-gateway-serves-metrics-to-a-revoked-token.md)
 - [A gateway takes 10 seconds to refuse a revoked token beside a frozen node](bugs/a-revoked-token-waits-for-a-frozen-node.md)
+- [A gateway that is cut off approves by an old rule](bugs/a-cut-off-gateway-approves-by-an-old-rule.md)
 - [A gateway that stops beside an unfinished request drops its pending events unlogged](bugs/a-stopped-gateway-drops-events-unlogged.md)
 - [A gateway went over to any other cluster at one of its addresses](bugs/gateway-joins-another-cluster.md)
 - [A gateway whose dial fails drops the events of its checks](bugs/a-gateway-whose-dial-fails-drops-events.md)
@@ -421,18 +451,25 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A held-back update's flag ends before it is saved](bugs/a-held-keys-name-lapses-before-it-is-saved.md)
 - [A hint that is saved early makes its own sender a duplicate](bugs/a-hint-that-is-saved-early-makes-a-duplicate.md)
 - [A hole in one shard's archived log hid an erasure](bugs/a-hole-in-one-shards-log-hides-an-erasure.md)
+- [A hop fails with the overflow of an entity that its list doesn't name](bugs/a-hop-fails-with-an-entity-that-it-does-not-list.md)
+- [A hop in a check that saves first lacks pending events](bugs/a-hop-that-saves-first-lacks-pending-events.md)
+- [A hop took a ranked list for newest first](bugs/a-hop-takes-a-ranked-list-for-newest-first.md)
 - [A hop's item has two values](bugs/a-hops-item-has-two-values.md)
 - [A hot key's flag stays with the old primary](bugs/a-hot-keys-flag-stays-with-the-old-primary.md)
+- [A job took any refusal for being overtaken](bugs/a-job-took-any-refusal-for-being-overtaken.md)
 - [A join fills a small node into its reserve, and imports stop](bugs/a-join-fills-a-small-node-into-its-reserve.md)
 - [A join or a removal can flag a shard's answers for 40 s](bugs/a-planned-move-flags-a-shard-for-40-s.md)
 - [A key is called hot for its reads of hours ago](bugs/an-idle-loop-remembers-a-hot-key.md)
 - [A key that returned during its erasure kept its erased totals](bugs/a-returning-key-keeps-its-erased-totals.md)
 - [A key with a JSON escape is never hot at a gateway](bugs/an-escaped-key-is-never-hot-at-a-gateway.md)
+- [A key with fixed decimals counted as another](bugs/a-key-with-fixed-decimals-counted-as-another.md)
 - [A killed load was unflagged for a minute](bugs/a-killed-load-is-unflagged-for-a-minute.md)
 - [A lack of descriptors counted as damage](bugs/a-lack-of-descriptors-counts-as-damage.md)
 - [A large Avro double is rejected by a float field](bugs/a-large-avro-double-is-rejected.md)
 - [A large event loses fields that were just declared](bugs/large-event-loses-new-fields.md)
+- [A large list conflicts with itself in another spelling](bugs/a-large-list-conflicts-with-itself.md)
 - [A large reduction in a check that saves first stalls its shard's other checks](bugs/a-large-reduction-stalls-other-checks.md)
+- [A late alert loses the start of its window, and is trusted](bugs/an-alert-loses-the-start-of-its-window.md)
 - [A late event doesn't continue a sighting that history brought just after its expiry](bugs/a-late-event-misses-an-imported-sighting.md)
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
 - [A late report of a stop ended a later promotion's gap](bugs/a-late-stop-ends-a-later-promotions-gap.md)
@@ -441,8 +478,12 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A late step hides the return that follows it](bugs/a-late-step-hides-a-return.md)
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
+- [A link sent a node's debts for ever, and no shard had a primary](bugs/large-debts-wedge-a-link.md)
 - [A list grew when it was converted](bugs/a-list-grows-when-it-is-converted.md)
 - [A live event that is older than keep loses a first sighting](bugs/a-live-event-older-than-keep-loses-a-first-sighting.md)
+- [A load across a recovery reported success](bugs/a-load-across-a-recovery-reported-success.md)
+- [A load brought an erased key into a field that a check had given since](bugs/a-load-brought-an-erased-key-into-a-later-place.md)
+- [A load refused Debezium's snapshot](bugs/a-load-refused-debeziums-snapshot.md)
 - [A load without `--as-of` brought an erased key back](bugs/a-load-revived-an-erased-key.md)
 - [A local timestamp in a field ignores `--time-zone`](bugs/a-fields-local-timestamp-ignores-the-zone.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
@@ -458,18 +499,21 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A mirror counts a duplicate again if its time is later than the first try's](bugs/a-mirror-counts-a-duplicate-again.md)
 - [A mistaken recovery stops the healthy majority](bugs/a-mistaken-recovery-stops-the-healthy-majority.md)
 - [A move to a mirror reads from before the stream's start](bugs/a-mirror-is-read-from-before-the-start.md)
+- [A move to memory split a busy entity's groups](bugs/a-move-to-memory-split-a-busy-entitys-groups.md)
 - [A moved shard holds a node after its time was set back](bugs/a-moved-shard-holds-a-node-after-a-set-back.md)
 - [A name's dead address fails every call](bugs/a-names-dead-address-fails-every-call.md)
 - [A negative key that a spreadsheet has rounded is accepted](bugs/a-rounded-negative-key-is-accepted.md)
 - [A nested name rejects an event that doesn't need that field](bugs/a-namesake-rejects-an-event-that-needs-no-such-field.md)
 - [A new Avro stream passes the check of spellings if its first record has no date](bugs/a-first-null-date-passes-the-spelling-check.md)
 - [A new `require` makes a repair drop events that were saved before it](bugs/a-new-require-drops-saved-events-from-a-repair.md)
+- [A new column took a field over, and an unset field hid its successor](bugs/a-new-column-took-a-field-over.md)
 - [A new entity type misses the events of a sender that lags](bugs/a-new-type-misses-events.md)
 - [A new object skips events that were removed and imported again](bugs/a-new-object-skips-events-that-come-again.md)
 - [A new primary stops counting an event whose retry has the next schema](bugs/a-refused-retry-uncounts-its-event.md)
 - [A new primary's flag ends before earlier attempts are back](bugs/burst-flag-ends-too-early.md)
 - [A new sender's pending events vanish with no mark](bugs/a-new-senders-pending-events-vanish.md)
 - [A new stream can undo an erasure from before version 5](bugs/a-new-stream-undoes-an-old-erasure.md)
+- [A new stream skips a whole partition](bugs/a-new-stream-skips-a-partition.md)
 - [A new token is refused for good, and a revoked one is honoured with no word](bugs/a-change-of-tokens-returns-before-the-nodes-have-it.md)
 - [A node counts as slow for good once it shares no shard](bugs/a-former-partner-stays-slow.md)
 - [A node drops log once it has over 8 MiB to archive](bugs/a-backlog-over-one-segment-is-dropped.md)
@@ -487,6 +531,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A null parent flags all entities after a rename](bugs/a-null-parent-after-a-rename-flags-all-entities.md)
 - [A partial check stops at a node that is cut off](bugs/a-partial-check-stops-at-a-cut-off-node.md)
 - [A partial check that times out between two schemas says pending](bugs/a-check-between-schemas-says-pending.md)
+- [A partitioned export lost the key in its folders](bugs/a-partitioned-export-lost-the-key-in-its-folders.md)
 - [A passing read error made a node delete its copies](bugs/a-read-error-deletes-a-copy.md)
 - [A path that loses large packets passes for a forgotten connection](bugs/lost-large-packets-pass-for-a-forgotten-connection.md)
 - [A pause of moves stops a recovery](bugs/a-pause-stops-a-recovery.md)
@@ -499,6 +544,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A prefetch races with the growth of the pool](bugs/a-prefetch-races-with-the-pools-growth.md)
 - [A primary that gets no large packets keeps its shards](bugs/a-primary-that-gets-no-large-packets-stays.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
+- [A primary that returned after 13 minutes marked cards whose attempts were saved](bugs/a-long-absence-marks-saved-attempts.md)
 - [A primary that was cut off forgets the attempts of a dead sender](bugs/a-cut-off-primary-forgets-counted-events.md)
 - [A primary whose disk has no inodes stops its shards at the next schema change](bugs/a-primary-without-inodes-stops-its-shards.md)
 - [A primary's answer can lack `refusing_writes` while memory is short](bugs/a-primary-briefly-lacks-refusing-writes.md)
@@ -510,8 +556,10 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A promotion or a backup forgets an open roll call](bugs/a-promotion-or-a-backup-forgets-an-open-roll-call.md)
 - [A promotion that failed early left its claim, unseen](bugs/a-failed-promotion-leaves-its-claim.md)
 - [A promotion without the archive had only a part of an erasure](bugs/a-promotion-without-the-archive-has-part-of-an-erasure.md)
+- [A proto2 default was a key that all guests shared](bugs/a-proto2-default-was-a-shared-key.md)
 - [A quick restart fails more checks than a kill](bugs/a-quick-restart-fails-checks.md)
 - [A quiet gateway is stranded when all nodes are replaced](bugs/a-quiet-gateway-is-stranded-when-all-nodes-are-replaced.md)
+- [A quiet partition skips new records after a truncation](bugs/a-quiet-partition-misses-a-truncation.md)
 - [A quiet sender misses the switch to rules 6](bugs/a-quiet-sender-misses-the-switch-of-rules.md)
 - [A quiet socket keeps dead senders on the rosters](bugs/a-quiet-socket-keeps-dead-senders.md)
 - [A quorum's answer hides a rollback](bugs/a-quorum-hides-a-rollback.md)
@@ -521,6 +569,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A record is read as another message, or with another context's schema](bugs/a-record-is-read-with-another-schema.md)
 - [A record is read with an older version of an imported schema](bugs/an-older-import-hides-a-field.md)
 - [A record that was checked late missed its alert](bugs/a-late-record-missed-its-alert.md)
+- [A record whose ID returns gets no alert, and with alerts every update looks like a return](bugs/a-returning-id-gets-no-alert.md)
 - [A record's old timestamp hides its dead letter](bugs/an-old-timestamp-hides-dead-letters.md)
 - [A record's timestamp was accepted as the time of unwrapped, CloudEvents and Maxwell changes](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
 - [A recovery beside a silent archive revives a token](bugs/a-recovery-beside-a-silent-archive-revives-a-token.md)
@@ -541,12 +590,15 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A rename goes unnoticed for a mapped column or a name of two letters](bugs/some-renames-look-like-nothing.md)
 - [A rename is unnoticed if the old column stays as a null](bugs/a-rename-that-leaves-a-null-is-unnoticed.md)
 - [A renamed field is missed for a multiple of 10,000 records](bugs/a-rename-is-missed-past-its-bound.md)
+- [A renamed field silences alerts](bugs/a-renamed-field-silences-alerts.md)
 - [A renamed key, or a renamed field of a sequence, leaves answers complete](bugs/a-rename-leaves-some-objects-complete.md)
 - [A renewal used the authority that had been replaced](bugs/a-renewal-uses-the-replaced-authority.md)
+- [A repair and a second fill took partial exports of filled events](bugs/events-that-a-fill-had-brought-were-not-counted.md)
 - [A repair crashes on rows of erased entities](bugs/a-repair-crashes-on-erased-rows.md)
 - [A repair drops a later event from an erased entity's longer keys](bugs/a-repair-drops-a-later-event-from-longer-keys.md)
 - [A repair ends the marks of dead letters without a count](bugs/a-repair-ends-marks-without-a-count.md)
 - [A repair keeps the first sighting of an event that it removes](bugs/a-repair-keeps-a-removed-first-sighting.md)
+- [A repair left a wrong row trusted](bugs/a-repair-left-a-wrong-row-trusted.md)
 - [A repair lost the erased events of a key that had returned](bugs/a-repair-loses-a-returned-keys-erased-events.md)
 - [A repair of one entity doesn't end the doubt of an expired given-up event](bugs/an-entitys-repair-leaves-an-expired-marks-doubt.md)
 - [A repair or a fill takes a payee's later events for erased ones](bugs/a-job-takes-a-payees-later-events.md)
@@ -561,17 +613,24 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A repair takes a file that lacks rows](bugs/a-repair-takes-a-short-file.md)
 - [A repair that removes a lingering row flags other first sightings, and doesn't say so](bugs/a-repair-of-a-lingering-row-flags-other-members.md)
 - [A repair was refused soon after a type was dropped and added again](bugs/a-readded-type-blocks-a-repair.md)
+- [A repair with other times doubled payments](bugs/a-repair-with-other-times-doubled-payments.md)
 - [A repeat joins one erasure's fields to another's time](bugs/a-repeat-joins-one-erasures-fields-to-anothers-time.md)
+- [A repeated `--disjoint` import doubled its rows after a restore](bugs/a-repeated-disjoint-import-doubled-after-a-restore.md)
 - [A repeated erasure ignores its reach if its time was repeated already](bugs/a-second-repeat-ignores-its-reach.md)
 - [A repeated erasure misses longer keys, if it first ran during the backup](bugs/a-repeat-misses-longer-keys-after-a-backup-beside-it.md)
 - [A repeated erasure removes the key's later events](bugs/a-repeated-erasure-removes-later-events.md)
 - [A replaced Protobuf enum, or a field that the schema lacks, goes unnoticed](bugs/a-replaced-protobuf-enum-is-unnoticed.md)
 - [A replaced node serves again after a restart](bugs/a-replaced-node-serves-after-a-restart.md)
 - [A replay lists a reduction that has all its rows as incomplete](bugs/replay-lists-a-settled-reduction.md)
+- [A replay remembered IDs that the cluster had forgotten](bugs/a-replay-remembered-forgotten-ids.md)
+- [A replay saved what a stream had rejected as too early](bugs/a-replay-saved-what-a-stream-rejected.md)
+- [A replay's label took its column from a field](bugs/a-label-took-its-column-from-a-field.md)
 - [A request's body with a null `timeout_ms` can't be imported](bugs/a-request-with-a-null-timeout-is-no-file.md)
 - [A required key is renamed, and every card answers 0](bugs/a-run-of-records-with-null-keys-is-unflagged.md)
+- [A rescued event counted twice if it was sent again just within the ten minutes](bugs/a-rescued-events-id-expires-early.md)
 - [A resend counts twice if the time is `kafka:timestamp`](bugs/a-records-timestamp-doubles-a-resend.md)
 - [A resent check that also has `exclude_event` counts too few](bugs/a-resent-check-with-exclude-event-counts-too-few.md)
+- [A resent check's event was rejected as too late, and counted](bugs/a-resend-is-called-too-late-and-counts.md)
 - [A reset in the middle of a body crashes a gateway](bugs/a-reset-in-a-body-crashes-a-gateway.md)
 - [A restart hides a rollback from the archive](bugs/a-restart-hides-a-rollback-from-the-archive.md)
 - [A restart of all nodes wrote an erased key to the archive again](bugs/a-restart-archives-an-erased-key-again.md)
@@ -595,11 +654,15 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A retry omits the batch that was lost](bugs/a-retry-omits-the-lost-batch.md)
 - [A retry with a later time counted twice beside a repair or a new type's fill](bugs/a-retry-after-a-repair-or-a-fill-counts-twice.md)
 - [A retry with a later time is its own previous login](bugs/retry-is-its-own-previous-login.md)
+- [A returning erased member was listed twice](bugs/a-returning-erased-member-was-listed-twice.md)
+- [A returning node outgrows its memory, and then stops all writes](bugs/a-returning-node-outgrows-its-memory.md)
 - [A returning outcome is dropped if its entity never had the earlier ID](bugs/a-return-without-an-earlier-id-is-dropped.md)
 - [A revocation hides that the archive lacks it](bugs/a-revocation-hides-that-the-archive-lacks-it.md)
 - [A revoked token can flag answers for two minutes](bugs/a-revoked-token-can-flag-answers.md)
 - [A revoked token worked again, after a restore or a late copy of its creation](bugs/revoked-tokens-return.md)
 - [A revoked token works after a promotion, can be added again, or still locates](bugs/a-promotion-revives-a-revoked-token.md)
+- [A rewind left a shard's mark in the future](bugs/a-rewind-left-a-mark-in-the-future.md)
+- [A rewind left tables and refunds wrong and trusted](bugs/a-rewind-left-tables-and-refunds-trusted.md)
 - [A roll call whose datagram is lost is never repeated](bugs/a-lost-roll-call-is-never-repeated.md)
 - [A rollback creates an empty cluster on lost volumes](bugs/a-rollback-creates-an-empty-cluster.md)
 - [A rollback of the catalog alone revives a token](bugs/a-rollback-of-the-catalog-alone-revives-a-token.md)
@@ -607,7 +670,10 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A rolling restart in an outage reset the archive's age](bugs/restarts-in-an-outage-reset-the-archives-age.md)
 - [A rolling upgrade makes cards incomplete for the events of failed checks](bugs/an-upgrade-marks-the-events-of-failed-checks.md)
 - [A row that an import left out is later called already saved](bugs/a-row-left-out-is-already-saved.md)
+- [A row that met `delete` was set](bugs/a-row-that-met-delete-was-set.md)
+- [A row that returned within one batch stayed deleted](bugs/a-row-that-returned-in-one-batch-stayed-deleted.md)
 - [A row with a corrected time counts twice, once its ID is forgotten](bugs/a-row-with-a-corrected-time-counts-twice.md)
+- [A row's changes applied by their times, and not by the database's log](bugs/a-rows-changes-applied-by-their-times.md)
 - [A run of dead letters from a fast producer leaves answers complete](bugs/a-fast-producers-dead-letters-are-unflagged.md)
 - [A run of events without an optional field flags a healthy stream for its whole past](bugs/an-optional-field-flags-a-healthy-stream.md)
 - [A run of records with a placeholder for their time flags nothing](bugs/a-run-with-a-placeholder-time-flags-nothing.md)
@@ -617,6 +683,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A schema change drops admitted events](bugs/schema-change-drops-admitted-events.md)
 - [A schema change left an erased key in checkpoints](bugs/a-schema-change-leaves-an-erased-key.md)
 - [A schema comes from the wrong context, or its deleted reference stalls a stream](bugs/a-schema-comes-from-the-wrong-context.md)
+- [A schema file without a version puts back an old rule](bugs/a-file-without-a-version-puts-back-an-old-rule.md)
 - [A search for deleted records holds a small stream up for 30 s](bugs/a-search-waits-for-deleted-records.md)
 - [A second crash within 41 seconds marks shards](bugs/a-second-crash-marks-shards.md)
 - [A second promotion of one standby mixes two histories](bugs/a-second-promotion-mixes-two-histories.md)
@@ -630,6 +697,8 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A sender answers the roll call before it has marked what it gave up](bugs/a-roll-call-is-answered-before-the-marks.md)
 - [A set counts members twice at a bucket's edge](bugs/a-set-counts-twice-at-a-buckets-edge.md)
 - [A set still found an erased member](bugs/a-set-still-finds-an-erased-member.md)
+- [A shadow value makes a later erasure drop an entity of another type](bugs/a-shadow-value-makes-an-erasure-drop-another-entity.md)
+- [A shadow value makes a stream's records take turns](bugs/a-shadow-value-makes-alerts-undecided.md)
 - [A shadow value with `over` failed the other values with `over`](bugs/a-shadow-hop-fails-the-other-hops.md)
 - [A shadow value's silent shard failed the check](bugs/a-shadow-value-failed-a-second-hop.md)
 - [A shard forgets to wait for vouch](bugs/a-shard-forgets-to-wait-for-vouch.md)
@@ -640,6 +709,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A snapshot from before a table was added made it complete](bugs/an-old-snapshot-completed-a-new-table.md)
 - [A snapshot from the time of a failed fsync is trusted](bugs/a-snapshot-from-a-failed-fsync-is-trusted.md)
 - [A snapshot that was cut short removed the rest of a table](bugs/a-cut-snapshot-removed-rows.md)
+- [A snapshot's payments counted now, and a new snapshot hid a loss](bugs/a-snapshot-counted-now-or-hid-a-loss.md)
 - [A snapshot's rows count as new events if their op is c](bugs/a-snapshot-with-the-op-of-an-insert-counts.md)
 - [A snapshot's rows count if their mark is in a header](bugs/a-snapshots-mark-in-a-header-is-missed.md)
 - [A snapshot's skipped rows use up the trial of a stream's mapping](bugs/a-snapshot-uses-up-the-trial-of-a-mapping.md)
@@ -659,14 +729,21 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A standby's status stayed green after `lately standby` had stopped](bugs/a-standbys-status-misses-a-stopped-follower.md)
 - [A stop beside a broken link is called safe](bugs/safe-to-stop-beside-a-broken-link.md)
 - [A stopping node races with its own status](bugs/a-stopping-node-races-with-its-status.md)
+- [A store that keeps old versions without markers raises no alarm](bugs/old-versions-without-markers-raise-no-alarm.md)
 - [A store's caches and versions break two promises](bugs/a-stores-caches-and-versions-break-promises.md)
 - [A stream drops different events as duplicates if they lack a column of `--id-from`](bugs/a-stream-accepts-an-id-that-lacks-a-part.md)
+- [A stream looks current while its broker hides acknowledged records](bugs/hidden-records-leave-a-stream-current.md)
 - [A stream saves events that are over 5 minutes late](bugs/a-stream-saves-late-events.md)
+- [A stream stays with a deposed leader](bugs/a-stream-stays-with-a-deposed-leader.md)
 - [A stream's IDs fill the nodes, and end all writes](bugs/a-streams-ids-fill-the-nodes.md)
 - [A stream's short backlog loses a first sighting](bugs/a-short-backlog-loses-a-first-sighting.md)
 - [A successor calls an unlisted sender's event pending](bugs/a-successor-calls-an-unlisted-senders-event-pending.md)
+- [A switch ended a restore's wait for its erasures](bugs/a-switch-ended-a-restores-wait-for-erasures.md)
 - [A table of unwrapped change records passes without its `__op`](bugs/a-table-of-changes-passes-without-its-op.md)
+- [A table was called complete without a whole load](bugs/a-table-was-called-complete-without-a-whole-load.md)
 - [A test races with the late read that it imitates](bugs/a-test-races-with-the-read-that-it-imitates.md)
+- [A time field as a key or a member makes its whole check vanish](bugs/a-time-key-or-member-hides-its-check.md)
+- [A time field had to have the format of the event's time](bugs/a-time-field-needed-the-format-of-the-time.md)
 - [A token that was just added is refused](bugs/a-new-token-is-refused-for-a-moment.md)
 - [A tombstone or a database's delete left a table's row](bugs/deletions-left-stale-rows.md)
 - [A top-up counted a lost retry twice](bugs/a-top-up-counts-a-lost-retry-twice.md)
@@ -679,11 +756,13 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A trusted count lacks its own event](bugs/a-trusted-count-lacks-its-own-event.md)
 - [A type that is added again brings an erased key into a backup](bugs/a-type-that-is-added-again-brings-an-erased-key-into-a-backup.md)
 - [A type that is added again with another key inherits its erasures](bugs/a-type-with-a-new-key-inherits-erasures.md)
+- [A value had two spellings, in Debezium's stream and in an export](bugs/a-value-had-two-spellings-in-a-stream-and-an-export.md)
 - [A value that moves from a `--rename`d column to the field's own name is lost](bugs/a-renamed-null-hides-a-move-to-the-fields-name.md)
 - [A very slow node keeps its primaries, or gets them back every 5 seconds](bugs/a-very-slow-node-keeps-its-primaries.md)
 - [A vouch closes a restore's gap without a stream that is newer than the backup](bugs/a-vouch-closes-a-gap-without-a-newer-stream.md)
 - [A write that outwaited another primary was a duplicate](bugs/a-write-that-outwaits-a-primary-is-a-duplicate.md)
 - [A zone that fails during a move stops shards](bugs/a-zone-that-fails-during-a-move-stops-shards.md)
+- [Aborted transactions stall a stream under a quota](bugs/a-quota-stalls-a-stream-with-aborted-records.md)
 - [Adding a table changed what `seen` counts](bugs/adding-a-table-changed-seen.md)
 - [After `remember_ids` was raised, an export with rounded times counted twice](bugs/raising-remember-ids-hides-rounded-times.md)
 - [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
@@ -692,6 +771,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
 - [After a move to a copy, the archive had a hole and counted as current](bugs/a-copied-archive-counts-as-current.md)
 - [After a new entity type, a retry gets `saved` or `too_late`](bugs/a-retry-is-saved-again-after-a-new-type.md)
+- [After a power cut, checks without an event were trusted until the shard was marked](bugs/answers-are-trusted-between-a-power-cut-and-its-mark.md)
 - [After a recovery, a client saves values in the wrong objects](bugs/a-recovery-reuses-a-version-of-the-schema.md)
 - [After a restart, a record of an unknown schema holds a stream up for minutes](bugs/a-search-asks-again-for-every-missing-schema.md)
 - [After a restore, a gateway stranded some callers](bugs/gateway-strands-callers.md)
@@ -712,18 +792,26 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [All of a card's payments are dead letters, and it answers 0](bugs/scattered-dead-letters-leave-a-card-complete.md)
 - [All of a card's payments are late records, and it answers 0](bugs/scattered-late-records-leave-a-card-complete.md)
 - [All streams shared one "forgotten" time](bugs/streams-share-one-forgotten-time.md)
+- [An `expr` searched and cut a long string's abbreviation as if it were the whole](bugs/an-expr-searches-an-abbreviation.md)
+- [An `extend` token changes what served values answer](bugs/an-extend-token-changes-served-values.md)
 - [An `until` past `keep` gives no items, or saves a refused check's event](bugs/until-past-keep.md)
+- [An alarm gives a Python check another card's answers](bugs/an-alarm-gives-a-python-check-another-cards-answers.md)
+- [An alert over a list misses an earlier record of its partition](bugs/an-alert-over-a-list-misses-its-partitions-records.md)
 - [An archive can't be restored or followed across a change of the rules](bugs/an-archive-does-not-survive-a-change-of-rules.md)
 - [An archive can't be restored, while the status calls it current](bugs/an-unrestorable-archive-looks-current.md)
 - [An archive that appears late hides a rollback](bugs/a-late-mount-hides-a-rollback.md)
+- [An edit of the log of decisions loses the later lines](bugs/an-edit-of-the-decision-log-loses-later-lines.md)
 - [An empty batch kept a Python or Java client from ever following a restore](bugs/an-empty-batch-bars-a-restore.md)
 - [An empty member gets the size of the whole set](bugs/an-empty-member-counts-the-set.md)
 - [An empty node follows one that was given up](bugs/an-empty-node-follows-one-that-was-given-up.md)
 - [An empty value or the key `null` stops a stream after an upgrade](bugs/an-empty-value-or-a-null-key-stops-a-stream.md)
 - [An entity's repair clears a given-up event's mark from a file that lacks a column](bugs/an-entitys-repair-takes-a-file-without-a-column.md)
+- [An entry that panicked killed each copy again at every start](bugs/an-entry-that-panics-keeps-a-cluster-down.md)
+- [An erased key came back with its field](bugs/an-erased-key-came-back-with-its-field.md)
 - [An erased key comes back into other entities](bugs/an-erased-key-comes-back.md)
 - [An erased key of two fields stayed in other entities' sequences](bugs/a-key-of-two-fields-stays-in-items.md)
 - [An erased key stayed in a checkpoint, and went into later backups](bugs/an-erased-key-stays-in-a-checkpoint.md)
+- [An erased key stayed in a set of a list's elements](bugs/an-erased-key-stayed-in-a-set-of-a-list.md)
 - [An erased member floods other entities' lists](bugs/an-erased-member-floods-a-list.md)
 - [An erasure during a restore is acknowledged, and undone](bugs/an-erasure-during-a-restore-is-undone.md)
 - [An erasure leaves the key behind](bugs/an-erasure-leaves-the-key-behind.md)
@@ -736,12 +824,15 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An event given up after a new require is never marked](bugs/give-up-after-new-require.md)
 - [An event is called `rejected`, and counts](bugs/a-rejected-event-counts.md)
 - [An event rejected as erased later gets duplicate](bugs/erased-rejection-keeps-its-id.md)
+- [An event that is stamped ahead bridges a pause of over `keep`](bugs/an-early-event-bridges-a-pause.md)
 - [An event that only an excluding question brought ends with no mark](bugs/an-excluded-event-ends-unmarked.md)
 - [An event that was sent once gets `duplicate`](bugs/a-first-send-gets-duplicate.md)
 - [An event's only call got `duplicate` after a switch](bugs/a-first-try-is-a-duplicate-after-a-switch.md)
+- [An export whose addresses couldn't be read counted for no network](bugs/an-export-gave-no-derived-key.md)
 - [An idle consumer counts as traffic](bugs/an-idle-consumer-counts-as-traffic.md)
 - [An idle node refuses a legal batch every time](bugs/a-legal-batch-is-always-overloaded.md)
 - [An import drops a longer key's event within a repeat's reach, without a flag](bugs/an-import-drops-a-longer-keys-event-within-the-reach.md)
+- [An import goes on while live events are given up](bugs/an-import-goes-on-while-events-are-given-up.md)
 - [An import spins beside a stream's backlog](bugs/an-import-spins-beside-a-backlog.md)
 - [An import that a new field interrupts can't be finished](bugs/a-new-field-strands-an-import.md)
 - [An import that was resumed after a fill doubled a new object, or left out a new type](bugs/an-import-that-is-resumed-after-a-fill-miscounts.md)
@@ -754,13 +845,17 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An object that is added to a young type misses events that were stamped ahead](bugs/an-object-on-a-young-type-misses-events-stamped-ahead.md)
 - [An old mark flags a sequence's last items](bugs/an-old-mark-flags-a-sequences-last-items.md)
 - [An old primary's roll call closes a new node's connections](bugs/an-old-primarys-roll-call-closes-a-new-nodes-connections.md)
+- [An ordinary debit was skipped as Debezium's delete](bugs/a-debit-was-skipped-as-a-delete.md)
 - [An ordinary event with `"op": "m"` is skipped as a marker, and answers are complete](bugs/an-ordinary-op-m-is-skipped-as-a-marker.md)
 - [An ordinary export is refused for its nulls and an unused column](bugs/an-export-with-an-optional-field-is-refused.md)
 - [An outage of the archive hid an erasure's schema](bugs/an-outage-hides-an-erasures-schema.md)
+- [An outage of tiered storage stops a current stream](bugs/tiered-storage-stops-a-current-stream.md)
 - [An outcome that returns in a later import is dropped](bugs/a-return-in-a-later-import-is-dropped.md)
 - [An outcome that returns is dropped with no flag](bugs/an-outcome-that-returns-is-dropped.md)
 - [An unclean election cut unread records with no sign](bugs/an-unclean-election-cuts-unread-records.md)
 - [An unclean election loses records that no consumer had seen](bugs/an-unwatched-unclean-election-loses-records.md)
+- [An unknown enum number in a list became a member](bugs/an-unknown-enum-in-a-list-was-a-member.md)
+- [An unweighted quantile of groups is applied if `of` is an expression](bugs/an-unweighted-quantile-of-groups-is-applied.md)
 - [An update counts again if the row before it is only a key and nulls](bugs/a-blank-row-before-counts-an-update-again.md)
 - [An update counts if its `__op` header comes with a schema](bugs/a-header-with-its-schema-hides-an-update.md)
 - [An update of a row counts again, or its change is dropped](bugs/an-update-counts-again-or-is-dropped.md)
@@ -775,6 +870,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)
 - [Answers stayed unsent when two clients' datagrams were mixed](bugs/interleaved-datagrams-strand-answers.md)
 - [Any change of the schema broke a running load, and a failed load was unflagged for a minute](bugs/a-schema-change-broke-a-load.md)
+- [Attempts that a primary had counted and refused vanished, with no flag](bugs/counted-attempts-vanish-with-their-primary.md)
 - [Beside a crash, the resend of a check's event with a long string was `rejected` without `may_count`, and counted](bugs/a-resend-overtakes-a-checks-event.md)
 - [Beside a null parent, a column that moves to a shallower place is not noticed](bugs/a-column-moves-beside-a-null-parent.md)
 - [Buckets that replicated each other left two regions serving](bugs/replicas-of-an-archive-leave-two-regions.md)
@@ -796,6 +892,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Debezium's placeholder for an unchanged value is saved as a value](bugs/debeziums-placeholder-is-saved-as-a-value.md)
 - [Declaring an object filled skips the marks of other shards](bugs/declaring-an-object-filled-skips-other-shards-marks.md)
 - [Deposits that wait for 9 minutes are dropped unmarked](bugs/old-deposits-are-dropped-unmarked.md)
+- [DuckDB rounded the fractions of a replay's CSV](bugs/a-replays-csv-hides-its-fractions.md)
 - [Each derived field copies a long string, four times for each check](bugs/long-string-multiplies-in-derived-fields.md)
 - [Each import archives the whole catalog](bugs/each-import-archives-the-whole-catalog.md)
 - [Erasing a mistyped key said "erased"](bugs/erasing-a-mistyped-key-says-erased.md)
@@ -816,6 +913,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Files lose rows above a header, and fields](bugs/files-lose-rows-and-fields.md)
 - [Finishing an erasure drops a longer key's later events, and says that it kept them](bugs/finishing-an-erasure-drops-a-longer-keys-later-events.md)
 - [Finishing or repeating an erasure misjudges the events within its reach](bugs/a-rerun-of-an-erasure-misjudges-its-reach.md)
+- [Flattened headers keep their converter's quotes](bugs/flattened-headers-keep-their-quotes.md)
 - [For 30 s after an upgrade's switch, nodes use no standby](bugs/no-standby-after-a-switch-of-rules.md)
 - [Growing from one node stops writes](bugs/growing-from-one-node-stops-writes.md)
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
@@ -826,6 +924,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [In a burst of large answers, `exclude_event` fails on a healthy cluster](bugs/large-answers-lose-exclude-event.md)
 - [In a file of unwrapped change records, a changed key counts twice although the records show it](bugs/an-unwrapped-change-of-a-key-counts-twice.md)
 - [In a general overload, answers lack the held-back attempts of keys that aren't hot](bugs/held-back-attempts-of-other-keys-are-unflagged.md)
+- [Java saved a char as its number](bugs/java-saved-a-char-as-its-number.md)
 - [Large answers take a gateway past its 850 MB](bugs/gateway-passes-its-memory-with-large-answers.md)
 - [Large posts that compete took a node past its memory](bugs/large-posts-take-a-node-past-its-memory.md)
 - [Large posts took a node past its memory bound](bugs/large-posts-pass-the-memory-bound.md)
@@ -877,7 +976,9 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Overlapping erasures of one key drop later events from other entities](bugs/overlapping-erasures-drop-later-events.md)
 - [Parquet files that are joined lose rows](bugs/joined-parquet-files-lose-rows.md)
 - [Parquet text of fixed length is refused as bytes](bugs/parquet-text-of-fixed-length-is-refused.md)
+- [Past schemas piled up until no checkpoint of a shard could be read](bugs/past-schemas-make-checkpoints-unreadable.md)
 - [Pending events are lost with the zone of their sender and their primary](bugs/pending-events-die-with-their-zone.md)
+- [PostgreSQL's escaped line breaks were saved as two characters](bugs/postgresqls-escaped-line-breaks-were-saved.md)
 - [Protobuf records without a numeric key count for the key 0](bugs/unset-protobuf-keys-count-for-zero.md)
 - [Python and Java say `unknown` beside answers, where Go says `saved`](bugs/python-and-java-answer-beside-unknown.md)
 - [Python sends a `Decimal` as another key](bugs/python-decimal-key.md)
@@ -896,9 +997,13 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Revoking a token just after a primary fails loses pending events, and answers stay complete](bugs/a-revocation-loses-pending-events-without-a-flag.md)
 - [Rolled-back nodes archive their old catalog](bugs/rolled-back-nodes-archive-their-old-catalog.md)
 - [Rolled-back nodes serve beside a slow archive](bugs/rolled-back-nodes-serve-beside-a-slow-archive.md)
+- [Rounded keys of an int field were merged](bugs/rounded-keys-of-an-int-field-were-merged.md)
 - [Rows with rounded, shifted or corrected times count twice](bugs/rows-at-other-times-count-twice.md)
+- [Running nodes write a second archive beneath a mount that has gone](bugs/nodes-write-a-second-archive-beneath-a-lost-mount.md)
 - [SQL Server's change of a primary key counts twice in a file](bugs/a-sql-server-key-change-counts-twice-in-a-file.md)
 - [Secondaries don't say that a loaded shard refuses events](bugs/secondaries-lack-refusing-writes.md)
+- [Secondaries fall behind a hot card without limit, and one kill then stops its shard](bugs/secondaries-fall-behind-a-hot-card.md)
+- [Shadow values fail, delay and flag a live check](bugs/a-shadow-value-fails-a-live-check.md)
 - [Shards wait for good after every node gets a new address](bugs/new-addresses-are-not-passed-on.md)
 - [Short IDs of two partitions share a remembered row, so a bulk update flags a change stream](bugs/short-ids-of-two-partitions-share-a-remembered-row.md)
 - [Shrinking under Helm deletes members that joined late](bugs/shrinking-deletes-a-late-joiner.md)
@@ -912,14 +1017,18 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Standby and join calls named no cluster](bugs/calls-without-a-cluster.md)
 - [Streams closed a restore's gap without proof](bugs/a-restores-gap-closes-without-proof.md)
 - [Streams end the flag of an event that counts twice](bugs/streams-end-the-flag-of-a-doubled-event.md)
+- [The Feast example trained on any one of a moment's rows, or on null](bugs/feast-takes-any-row-of-one-moment.md)
 - [The Go client saves a string that is not UTF-8, which no other path can name](bugs/go-client-saves-text-that-is-not-utf-8.md)
 - [The Python and Java clients shared their calls between a cluster and its restore](bugs/python-client-uses-a-test-of-a-backup.md)
 - [The `--absent` for logins hides a rename in payments](bugs/absent-for-logins-excuses-payments.md)
 - [The `--absent` that a refusal asks for turns off the watch for a rename](bugs/absent-turns-off-the-watch-for-a-rename.md)
+- [The advice for a VARIANT column merged all keys](bugs/the-advice-for-a-variant-merged-all-keys.md)
+- [The advised --nullable ended the flag of numbers that were saved as 0](bugs/nullable-ended-the-flag-of-saved-zeros.md)
 - [The advised repair leaves a first sighting flagged, and advises nothing more](bugs/the-advised-repair-leaves-a-revived-first-sighting-flagged.md)
 - [The advised repair of a broken run advises itself](bugs/an-advised-repair-of-a-broken-run-advises-itself.md)
 - [The advised repairs of first sightings go in circles](bugs/advised-repairs-of-first-sightings-go-in-circles.md)
 - [The archive's timeouts ignore progress, and an outage rewrites checkpoints](bugs/archive-timeouts-ignore-progress.md)
+- [The asyncio client leaks sockets, and an interrupt closes all of Java's](bugs/clients-lose-connections-on-current-runtimes.md)
 - [The erasure of a type that was then dropped keeps a promotion or a restore from finishing](bugs/a-dropped-type-blocks-a-takeover.md)
 - [The first release's backup command strips the schema](bugs/the-first-releases-backup-strips-the-schema.md)
 - [The import of late records doesn't always end their flag](bugs/an-import-leaves-late-records-flagged.md)
@@ -930,6 +1039,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The last release's erasure leaves a key of two fields in an upgraded cluster](bugs/an-old-erasure-leaves-a-longer-key.md)
 - [The last release's erasure leaves a key of two fields in sets](bugs/an-old-erasure-leaves-a-member.md)
 - [The last release's program loads a newer program's `--disjoint` import again](bugs/the-last-release-repeats-a-newer-import.md)
+- [The log of decisions stops until a restart, or drops small lines as too large](bugs/the-decision-log-stops-until-a-restart.md)
 - [The only disks left refuse to start after a recovery](bugs/the-only-disks-left-refuse-to-start.md)
 - [The repair of a displaced member takes a file that lacks its column](bugs/a-displaced-member-is-repaired-without-its-column.md)
 - [The repair of a merged loss takes a file that lacks a column](bugs/a-merged-loss-is-repaired-without-a-column.md)
@@ -940,6 +1050,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The rerun of a `--disjoint` import loses or doubles rows](bugs/a-disjoint-rerun-loses-rows.md)
 - [The resend of a check's event is rejected, and counts](bugs/resend-of-checks-event-is-rejected.md)
 - [The retry of a check is `rejected`, and counts, once its question is no longer valid](bugs/a-refused-checks-retry-is-rejected-and-counts.md)
+- [The rows of one COPY counted as one, and a moved row twice](bugs/the-rows-of-a-copy-counted-as-one.md)
 - [The simulator's reads stalled too early](bugs/the-simulators-reads-stalled-too-early.md)
 - [The status blamed the network for an unreadable file](bugs/the-status-blamed-the-network-for-an-unreadable-file.md)
 - [The status hid that a vouch and a repair were due](bugs/the-status-hides-a-due-vouch-and-repair.md)
@@ -947,12 +1058,18 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The status page answers a quoted key for another entity](bugs/status-page-misreads-a-quoted-key.md)
 - [The status page ignores an input, and hides or misfits four other things](bugs/five-faults-of-the-status-page.md)
 - [The status page misleads whoever is on call](bugs/the-status-page-misleads-whoever-is-on-call.md)
+- [The tests of a burst's order could pass without judging any burst](bugs/one-silence-excuses-a-whole-burst.md)
 - [The tests' S3 server fails concurrent uploads now and then](bugs/the-s3-server-of-the-tests-fails-uploads.md)
 - [The unread rows of a connector's backlog lie outside the marked period](bugs/a-backlogs-unread-rows-lie-outside-the-mark.md)
+- [The verifier dropped `MayCount` from a final result, and raised false alarms](bugs/the-verifier-drops-may-count.md)
+- [The years 1971 and 9999 were taken for other units](bugs/the-year-9999-was-taken-for-microseconds.md)
+- [Three checks of the gate failed on a crowded machine](bugs/three-tests-fail-on-a-crowded-machine.md)
 - [Three kinds of ambiguous record are read with no flag](bugs/three-ambiguous-records-pass-as-limits.md)
 - [Three results that didn't say what became of their events](bugs/a-result-misstates-its-event.md)
 - [Three tests of real processes fail now and then](bugs/three-tests-fail-now-and-then.md)
 - [Trusted answers about a bot's card lack the attempts that clients hold back](bugs/trusted-answers-lack-held-back-attempts.md)
+- [Trusted answers about a hot key lacked the attempts that a client was holding back](bugs/trusted-answers-lack-a-bots-held-back-attempts.md)
+- [Twenty trusted attempts passed a limit of ten, since a successor went by an old roster](bugs/a-successor-with-an-old-roster-rescues-behind-its-writes.md)
 - [Two S3 servers refuse the SDK's defaults](bugs/two-s3-servers-refuse-the-sdks-defaults.md)
 - [Two checks that save in different ways get the same count](bugs/two-checks-get-one-count.md)
 - [Two clients draw one salt, and both are told "saved"](bugs/two-clients-draw-one-salt.md)
@@ -976,6 +1093,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [`--backslash-escapes` left both backslashes in an unquoted cell, unless tabs separated it](bugs/backslash-escapes-skips-unquoted-cells.md)
 - [`--make-ids` doubles the rows of overlapping files](bugs/made-ids-double-overlapping-files.md)
 - [`--safe-to-stop` judges a removed namesake](bugs/safe-to-stop-judges-a-removed-namesake.md)
+- [`--start now` flags every entity beside an emptied partition](bugs/start-now-flags-everything.md)
 - [`Refresh` ignores `Config.Timeout`](bugs/refresh-has-no-timeout.md)
 - [`a // b` means `a`, and drops the rest of a rule](bugs/floor-division-is-a-comment.md)
 - [`erase` misleads about a derived key](bugs/erase-misleads-about-a-derived-key.md)
@@ -997,3 +1115,4 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [`unique_ids` counts live events again](bugs/unique-ids-count-live-events-again.md)
 - [`where: {outcome: != ok}` counted the opposite](bugs/not-equal-counts-the-opposite.md)
 - [erase --repeat misreads other encodings, and exits with 0](bugs/repeating-erasures-misreads-other-encodings.md)
+- [pandas' lists of numbers and its large amounts are refused](bugs/pandas-lists-and-large-amounts-are-refused.md)
