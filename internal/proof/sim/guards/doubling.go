@@ -15,8 +15,8 @@ var doublingGuards = []guard{
 		"j.agreesOnAncestors(ctx, f); !agrees {", "j.agreesOnAncestors(ctx, f); !agrees && err != nil {"},
 	{"doubling: a divided write stays in doubt", "client", "client/doubling.go",
 		"w.inDoubt = w.inDoubt || w.attempts > w.replies", ""},
-	{"doubling: a shadow value's open read moves too", "client", "client/doubling.go",
-		"{k.valueReads, k.reads}", "{k.reads}"},
+	{"doubling: a check's open reads move", "client", "client/doubling.go",
+		"c.move(&r.op, r.query.Key())", "_ = r"},
 	{"doubling: a write of several updates doesn't move whole", "client", "client/doubling.go",
 		" || batch.Count > 1", ""},
 }

@@ -31,4 +31,6 @@ var erasureGuards = []guard{
 		" || timeIn(st.unsearched.imported, v.hash) >= v.upTo", ""},
 	{"a closed catalog takes all the records of a full one", "cluster/catalog", "cluster/catalog/jobs.go",
 		"size > limit && !copies", "size > limit && (copies || true)"},
+	{"an erased key stays out of a field that returns", "engine", "engine/returnedfields.go",
+		"st.rules >= codec.RulesV8 &&", "false &&"},
 }

@@ -79,8 +79,6 @@ var replicationGuards = []guard{
 		"m.HasEnd && ", ""},
 	{"a suspect's reply ends no exchange", "replica", "replica/quorum.go",
 		" && m.Trust == Trusted", ""},
-	{"a pledge of version 6 outlives a restart", simulator, "replicaset/peer.go",
-		"m.Kind == replica.Ack && h.mayHavePledged()", "false && h.mayHavePledged()"},
 	{"the archive is whole only up to the last grant", "archive/ship", "archive/ship/log.go",
 		"now-s.node.ConfirmedAgo(shard).Milliseconds()", "now"},
 	{"a winner commits before it serves", simulator, "replica/lead.go",
@@ -106,7 +104,7 @@ var replicationGuards = []guard{
 
 	// The switch of rules.
 	{"a primary logs the rules before a client's command", simulator, "replicaset/propose.go",
-		"\th.logRules(g)\n\treturn h.propose(", "\treturn h.propose("},
+		"\th.logRules(g)\n\tg.tail.wroteIn", "\tg.tail.wroteIn"},
 	{"a primary logs the rules before the schema", simulator, "replicaset/propose.go",
 		"h.logRules(g)\n\t\t\th.logSchema(g)", "h.logSchema(g)"},
 	{"a new primary logs the rules again", simulator, "replicaset/rules.go",

@@ -18,7 +18,7 @@ var onDiskGuards = []guard{
 	{"an answer without its page is flagged", "engine", "engine/answer.go",
 		"v.lacksDisk && v.OnDisk", "false"},
 	{"pending members are looked up again once the page has come", "engine", "engine/overlay.go",
-		"b.lacksDisk != r.lacksDisk || ", ""},
+		"b.lacksDisk != r.lacksDisk, ", ""},
 	{"an erasure joins a mention in memory with an older one in a file", historyTests, "erasure/search.go",
 		"min(items.oldest, part.Seen-1)", "items.oldest"},
 	{"a purge goes on if a schema change has stopped an eviction", "engine", "engine/merge.go",
@@ -27,4 +27,6 @@ var onDiskGuards = []guard{
 		"d.ranges[m.number].mergesOwed = rest.mergesOwed", ""},
 	{"a failed read stops the shard", "engine", "engine/adopt.go",
 		"st.failDisk(err)", ""},
+	{"a kept overlay starts again when objects move", "engine", "engine/overlay.go",
+		" b.schema != r.st.parsedSchema,", ""},
 }

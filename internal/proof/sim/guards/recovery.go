@@ -13,4 +13,6 @@ var recoveryGuards = []guard{
 		" && !slices.Contains(lostDisks, id)", ""},
 	{"a loss grows until an operator vouches", "engine", "engine/apply.go",
 		"st.growOpenLoss(before)", ""},
+	{"a job ends only on the history on which it began", "tools/backfill", "engine/control.go",
+		"c.NamesHistory && c.RecoveredAt != st.cutoffs.recoveredAt", "false"},
 }

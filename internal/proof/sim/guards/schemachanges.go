@@ -10,5 +10,5 @@ var schemaChangeGuards = []guard{
 	{"fill: a shard notes the events that came late", "tools/backfill", "engine/lastchange.go",
 		"st.lateIDs.filter.Add(u.event)", ""},
 	{"fill: it reaches no object that lacks nothing", "tools/backfill", "engine/fillsonly.go",
-		"st.history(in.object).completeFrom == 0", "false"},
+		"completeFrom == 0 || st.rules >= codec.RulesV8 && u.time >= completeFrom", "completeFrom < 0"},
 }
