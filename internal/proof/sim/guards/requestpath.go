@@ -34,7 +34,7 @@ var requestPathGuards = []guard{
 	{"a refused key's answers say so", simulator, "replicaset/readpath.go",
 		" || rp.refusedKeys.has(r.Shard, r.Query.Key, now.Mono)", ""},
 	{"shadow values are planned apart from served ones", "client", "client/plan.go",
-		"if named.HasShadows() {", "if false {"},
+		"if named.HasShadows() && ", "if false && "},
 	{"a late record's windows move back", "wire/codec", "wire/codec/named.go",
 		"p.delay != 0 {", "false {"},
 	{"clients hear which checks to hold back", simulator, "requests/operation.go",
