@@ -67,7 +67,9 @@ func (j *jsonWalker) checkRecord(headers Headers) error {
 	err := j.checkChange(headers, j.columnOf)
 	j.readDeletedRow()
 	for i := 0; err == nil && i < len(j.outranked); i++ {
-		j.raiseRival(j.outranked[i].slot, &j.outranked[i].node.column, j.outranked[i].value)
+		if rival := &j.outranked[i]; j.sources[rival.slot].conflict == nil { // or the value is invalid, and no column is read for it
+			j.raiseRival(rival.slot, &rival.node.column, rival.value)
+		}
 	}
 	if j.change == NoChange {
 		return err
