@@ -463,11 +463,13 @@ func NewUpdateReader(s *schema.Schema) *UpdateReader {
 	return &UpdateReader{schema: parsed}
 }
 
-// Inputs calls visit for each object that takes the update. member is the hash of what a set is given.
+// Inputs calls visit for each object that takes the update. member is the hash of what a set is given, or the checksum of a table's row.
 func (r *UpdateReader) Inputs(key, body []byte, visit func(object *codec.Slot, member uint64)) {
 	n := r.schema.entityOf(key).parseInputs(body, r.inputs[:])
 	for _, in := range r.inputs[:max(n, 0)] {
-		if !in.object.hidden {
+		if in.object.isTable {
+			visit(in.object.Slot, in.object.versionAt(0, in.cells).checksum())
+		} else if !in.object.hidden {
 			visit(in.object.Slot, uint64(in.value))
 		}
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"hash/crc64"
 	"math"
 	"slices"
 
@@ -54,11 +55,26 @@ func (held rowVersion) isByEventIn(p codec.Period) bool {
 	return held.time > 0 && !held.origin.IsLoad() && p.Contains(held.time)
 }
 
+// checksum covers all of a version but its time. It is odd, and so neither 0 nor codec.NoTrueRow.
+func (held rowVersion) checksum() uint64 {
+	return (crc64.Checksum(held.cells, checksumTable)^uint64(held.origin))<<1 | 1
+}
+
+var checksumTable = crc64.MakeTable(crc64.ECMA)
+
+// isCutTo reports whether a part describes the same version, with its time cut to a whole second as many exports have it.
+func (held rowVersion) isCutTo(part *codec.Part) bool {
+	return part.Seen-1 == held.time-held.time%1000 && part.Row == held.checksum()
+}
+
 // doubtWrongRow is a repair's removal for a table. It can't undo an event, since the version before that is gone. So it flags a row
 // or a deletion of the period that no true event replaces, until a later event or load does. It reports whether there is one.
 func (r removal) doubtWrongRow(part *codec.Part, table *object, horizon int64) (isWrong bool) {
+	if r.rules < codec.RulesV8 || part.Row == 0 { // an earlier release's command sends the part back as it was listed
+		return false
+	}
 	held := r.storedVersion(new(r.viewOf(part.Key, table)))
-	if !held.isByEventIn(r.period) || held.time < max(horizon, r.replacedAsOf(table), part.Seen) || r.rules < codec.RulesV8 {
+	if !held.isByEventIn(r.period) || held.time < max(horizon, r.replacedAsOf(table), part.Seen) || held.isCutTo(part) {
 		return false
 	}
 	r.addDoubt(part.Key, table, codec.Period{From: held.time, To: held.time + 2}) // as in doubtItem

@@ -10,6 +10,6 @@ An independent tester found it in release 1bcdac62, while the other fixes were m
 
 **Considered and dropped.** Removing the row gives the right answer only if no load and no earlier event had one, and it would let a forced repair from a wrong file empty a blocklist.
 
-**Cost.** An export whose times are cut to whole seconds flags the period's rows although they are right.
+**Times that are cut.** A second tester found that an export in whole seconds flagged every row. So the command sends a checksum of each key's last true event, and a row that equals it within that second stays trusted. An earlier release's command sends none, and flags nothing.
 
-**Tests.** `TestARepairFlagsTheRowsThatWrongEventsHaveMade`.
+**Tests.** `TestARepairFlagsTheRowsThatWrongEventsHaveMade` and `TestARepairInWholeSecondsFlagsOnlyTheRowsThatDiffer`.

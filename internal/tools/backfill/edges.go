@@ -97,7 +97,19 @@ func (e *edge) mayBeCrossed(repaired codec.Period) bool {
 		return false
 	}
 	e.spans = slices.DeleteFunc(e.spans, func(s codec.Span) bool { return s.Unverifiable || s.SharedSince != 0 || s.Count == 0 })
-	return slices.ContainsFunc(e.spans, e.hasAtOtherTimes) || e.sharesNoTimes(repaired)
+	return slices.ContainsFunc(e.spans, e.hasAtOtherTimes) || e.sharesNoTimes(repaired) && !e.isCutToSeconds(repaired)
+}
+
+// isCutToSeconds is for files whose values differ too. It reports whether their times are whole seconds, and each span
+// within the period has as many rows as events, from the second of its first to that of its last.
+func (e *edge) isCutToSeconds(repaired codec.Period) bool {
+	cut := func(time int64) int64 { return time - time%1000 }
+	spans := slices.DeleteFunc(slices.Clone(e.spans), func(s codec.Span) bool { return !repaired.Covers(s.Period()) })
+	return len(spans) > 0 && !slices.ContainsFunc(e.rows, func(u update) bool { return u.time != cut(u.time) }) &&
+		!slices.ContainsFunc(spans, func(s codec.Span) bool {
+			rows := updatesIn(e.rows, codec.Period{From: cut(s.First), To: s.Last + 1})
+			return uint64(len(rows)) != s.Count || rows[0].time != cut(s.First) || rows[len(rows)-1].time != cut(s.Last)
+		})
 }
 
 // hasSameEvents reports whether the rows from the edge on are just the events of the spans that reach into a period.

@@ -55,6 +55,9 @@ func TestARepairAmidOtherEventsMayAddSomeAndCutTheirTimes(t *testing.T) {
 			}
 			return rows
 		},
+		"whole seconds and other values": func(rows []payment) []payment {
+			return changed(rows, func(p *payment) { p.time, p.shop = p.time-p.time%second, "corrected" })
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t)

@@ -92,7 +92,7 @@ func (r *repair) previewShard(ctx context.Context, s *shard, sorted []update) er
 		inexact.Add(answer.Inexact)
 		return err
 	})
-	sightings, added := r.lastSightings(sorted), map[partID]bool{}
+	sightings, rows, added := r.lastSightings(sorted), r.findTrueRows(sorted), map[partID]bool{}
 	maps.Copy(sightings, edges)
 	unreplaced := map[*codec.Slot][]codec.Part{} // members without a true sighting, and sequences that get fewer items than they lose
 	add := func(part codec.Part) error {
@@ -104,7 +104,7 @@ func (r *repair) previewShard(ctx context.Context, s *shard, sorted []update) er
 		if slot := slots[id.ref()]; slot != nil && slot.Kind == schema.Distinct && part.Seen == 0 && !isOverflow(id) {
 			unreplaced[slot] = append(unreplaced[slot], codec.Part{Key: []byte(id.key), Object: id.object, Row: id.row})
 		}
-		return batch.Add(part)
+		return batch.Add(rows.describe(part))
 	}
 	for _, key := range r.keysOf(s) {
 		if err := s.list(ctx, codec.Inspection{Kind: codec.InspectContents, Period: r.period, Key: key}, add); err != nil {

@@ -314,16 +314,13 @@ func (r *run) complete(ctx context.Context, sorted []update) error {
 	return nil
 }
 
-// lastSightings returns codec.Part.Seen for each member that the updates give to a set, and for each row of a table.
+// lastSightings returns codec.Part.Seen for each member that the updates give to a set.
 func (r *repair) lastSightings(sorted []update) map[partID]int64 {
 	reader, seen := engine.NewUpdateReader(r.codec.Schema()), map[partID]int64{}
 	for _, u := range r.withhold(sorted) {
 		key, body, _ := codec.SplitUpdate(u.data)
 		reader.Inputs(key, body, func(object *codec.Slot, member uint64) {
-			if object.Table != nil {
-				member = 0 // a key has one row
-			}
-			if object.Kind == schema.Distinct || object.Table != nil {
+			if object.Kind == schema.Distinct {
 				seen[partID{entityObject{string(key), object.ID}, member}] = u.time + 1
 			}
 		})
@@ -334,7 +331,7 @@ func (r *repair) lastSightings(sorted []update) map[partID]int64 {
 // remove has the shard remove what it holds of the period. Each member of a set is sent with its last true sighting, so
 // that the shard can tell whether the removal loses an earlier one.
 func (r *run) remove(ctx context.Context, sorted []update) error {
-	sightings := r.repair.lastSightings(sorted)
+	sightings, rows := r.repair.lastSightings(sorted), r.repair.findTrueRows(sorted)
 	action, contents := codec.RepairRemove, r.contents(r.repair.period)
 	var runs sightingRuns
 	if keepsFirstSeen(r.job.codec) {
@@ -349,7 +346,7 @@ func (r *run) remove(ctx context.Context, sorted []update) error {
 	})
 	err := r.list(ctx, contents, func(part codec.Part) error {
 		part.Seen = sightings[idOf(part)]
-		return removals.Add(part)
+		return removals.Add(rows.describe(part))
 	})
 	if err != nil {
 		return err

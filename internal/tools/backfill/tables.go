@@ -1,10 +1,12 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
+	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/words"
 )
@@ -88,6 +90,41 @@ func lacksLoadOf(own, other *codec.Loads) bool {
 		return own.ReplacedBy < other.ReplacedBy
 	}
 	return other.OldestAsOf != 0 && own.OldestAsOf > other.OldestAsOf
+}
+
+// trueRows has, by table and key, the Row and Seen of the last true event.
+type trueRows map[codec.ObjectRef]map[string]codec.Part
+
+func (r *repair) findTrueRows(sorted []update) trueRows {
+	rows, reader := trueRows{}, engine.NewUpdateReader(r.codec.Schema())
+	for _, entity := range r.codec.Layout().Entities {
+		for i := range entity.Slots {
+			if slot := &entity.Slots[i]; slot.Table != nil {
+				rows[codec.ObjectRef{Entity: entity.ID, Object: slot.ID}] = map[string]codec.Part{}
+			}
+		}
+	}
+	if len(rows) == 0 {
+		return nil
+	}
+	for _, u := range r.withhold(sorted) {
+		key, body, _ := codec.SplitUpdate(u.data)
+		reader.Inputs(key, body, func(object *codec.Slot, checksum uint64) {
+			if object.Table != nil {
+				rows[codec.ObjectRef{Entity: codec.EntityOf(key), Object: object.ID}][string(key)] = codec.Part{Row: checksum, Seen: u.time + 1}
+			}
+		})
+	}
+	return rows
+}
+
+// describe gives a table's part what the shard judges its row by.
+func (t trueRows) describe(part codec.Part) codec.Part {
+	if byKey := t[codec.ObjectRef{Entity: codec.EntityOf(part.Key), Object: part.Object}]; byKey != nil {
+		last := byKey[string(part.Key)]
+		part.Row, part.Seen = cmp.Or(last.Row, codec.NoTrueRow), last.Seen
+	}
+	return part
 }
 
 func (r *repair) describeWrongRows() (lines []string) {

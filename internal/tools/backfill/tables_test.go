@@ -153,3 +153,21 @@ func TestARepairFlagsTheRowsThatWrongEventsHaveMade(t *testing.T) {
 	c.loadBlocked(true, "card,shop\nc2,stolen\n")
 	c.want("c2", "blocked", 0, "stolen")
 }
+
+func TestARepairInWholeSecondsFlagsOnlyTheRowsThatDiffer(t *testing.T) {
+	c, at := start(t, blocklist), noon-2*hour
+	sent := []payment{
+		{id: "e1", time: at + 300, card: "c1", device: "block", shop: "lost"},
+		{id: "e2", time: at + 400, card: "c2", device: "block", shop: "wrong"},
+		{id: "e3", time: at + 500, card: "c3", device: "unblock"},
+		{id: "e4", time: at + 600, card: "c4", device: "unblock"},
+		{id: "e5", time: at + 1600, card: "c5", device: "block", shop: "lost"},
+	}
+	c.load(sent, Import{})
+	truth := changed(sent, func(p *payment) { p.time = at })
+	truth[1].shop, truth[3].device = "lost", "block"
+	c.repair(codec.Period{From: at, To: at + hour}, truth)
+	for card, row := range map[string]string{"c1": "lost", "c2": "wrong?", "c3": "", "c4": "?", "c5": "lost?"} {
+		c.want(card, "blocked", 0, row)
+	}
+}

@@ -103,6 +103,9 @@ type Part struct {
 	Seen int64
 }
 
+// NoTrueRow is the Row that a repair gives a table's part if the period has no true event for the key. Otherwise it gives the last one's checksum and Seen.
+const NoTrueRow = 2
+
 // OverflowRow is the Row of the part that is a set's record of having refused members. Shards list it under RulesV4.
 const OverflowRow = math.MaxUint64
 
