@@ -10,4 +10,6 @@ Found by an independent tester, in release 1bcdac62.
 
 **Fix.** Before a shard's first step in each period of 10 seconds, the replay applies an empty entry with that period's start. A question needs a second, since it is no entry itself. The stamps depend only on the step's own time, so the second pass, for a hop's members, reaches the same state.
 
+**Cost.** About 2% of a replay of a million events, which is within the noise of four alternating runs. Sending both entries before every step was tried first.
+
 **Test.** `TestAnIDIsForgottenInAnIdleShardToo` in `internal/tools/replay`.
