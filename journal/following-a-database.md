@@ -40,7 +40,9 @@ of a gap that it can close. Five minutes would cover slower standbys, but while 
 
 ## Spellings
 
-To refuse a typed key until an option picks a spelling would spare old streams a change. But the old spellings matched no export and no check, so the default is the export's, and `--verbatim` keeps the old one.
+The first version gave every stream the export's spelling, on the guess that the old ones matched no check. A tester showed that wrong: drivers return a `char(n)` with its padding, so a stream that was right under 1bcdac62 split its keys
+at the upgrade, with no flag. To tell old streams from new ones needs a mark that outlasts restores and promotions, which the cluster doesn't have. So such a string is ambiguous in every stream, until `--as-exported` or `--verbatim` picks a spelling.
+An established stream goes on with the record's own, flagged.
 
 ## What it costs
 
@@ -59,6 +61,8 @@ An insert's extra time went to looking at the name of its ID's column, which is 
 
 - A removal that is no event got no turn among a consumer's alerts, so the next record's check saved its row first, and the removal then won. It now ends the wave for its key.
 - A skipped record was dated only by Kafka's timestamp. With the database's clock ahead, the rows were newer than the flag of their `TRUNCATE`.
+- Both halves of a changed primary key have one place in the log. They got IDs of their own only if no other object took them, so beside a counter the insert passed for a resend of the delete. A tester found that, and the model now has a counter too.
+- A lost slot was dated by when the last change was sent. A tester showed that a connector which is behind loses older ones.
 - Shards at first told every caller of a table's streams, and the last release's `lately load` refused that answer. The test of two releases showed it, and now the caller asks.
 - The load's margin went in without the model of `TestTheWhole`, which dated loaded rows at `--as-of`, and failed until it was told.
 

@@ -35,6 +35,7 @@ const (
 	unreadableKey                         // it may be junk, or any entity's event; it is a dead letter
 	unavailableValue                      // the record has Debezium's placeholder for it; it is read as a null
 	defaultForNull                        // a value is its column's default, which may stand for a null; it is read as that value
+	unlikeExport                          // a string is spelt otherwise in the database's export; it is read as the record has it
 	untypedBytes                          // a key, a member or an ID may be a decimal in base64; it is read as text
 	movedRow                              // an insert may be the second half of an update; it is read as a new event
 	rivalColumn                           // two columns fit one slot, and differ; the one with its exact name is read
@@ -72,6 +73,8 @@ func (p *plan) valueOf(a ambiguity) Value {
 		return Value{ambiguousPrefix + "placeholder in " + p.slots[a.slot].name, p.sourceOf(a.slot)}
 	case defaultForNull:
 		return Value{ambiguousPrefix + "default in " + p.slots[a.slot].name, p.sourceOf(a.slot)}
+	case unlikeExport:
+		return Value{ambiguousPrefix + "export of " + p.slots[a.slot].verbatimName(), p.sourceOf(a.slot)}
 	case untypedBytes:
 		return Value{ambiguousPrefix + "base64 in " + p.slots[a.slot].verbatimName(), p.sourceOf(a.slot)}
 	case movedRow:
@@ -106,7 +109,7 @@ func (p *plan) isConfirmed(a ambiguity) bool {
 		return p.slots[a.slot].ignoresUpdates
 	case implicitZero:
 		return p.slots[a.slot].verbatim && !p.slots[a.slot].zeroIsNull
-	case cutFraction, sendTimeInID, avroSpelling, defaultForNull, untypedBytes:
+	case cutFraction, sendTimeInID, avroSpelling, defaultForNull, untypedBytes, unlikeExport:
 		return p.slots[a.slot].verbatim || p.slots[a.slot].partConfirmed
 	case movedRow:
 		return slices.Contains(p.Absent, placeInLog)
@@ -126,7 +129,7 @@ func (p *plan) confirmed() (values []Value) {
 		all = append(all, ambiguity{kind, noSlot})
 	}
 	for slot := range p.markValue() {
-		for _, kind := range []ambiguityKind{changedValue, implicitZero, cutFraction, sendTimeInID, avroSpelling, unavailableValue, defaultForNull, untypedBytes} {
+		for _, kind := range []ambiguityKind{changedValue, implicitZero, cutFraction, sendTimeInID, avroSpelling, unavailableValue, defaultForNull, untypedBytes, unlikeExport} {
 			all = append(all, ambiguity{kind, slot})
 		}
 	}
@@ -200,6 +203,9 @@ func (p *plan) explain(a raisedAmbiguity) string {
 	case a.kind == defaultForNull:
 		return fmt.Sprintf("%s is its column's default, which Kafka Connect also writes in place of a NULL. Set the connector's value.converter.replace.null.with.default to false. "+
 			"If that column is never NULL, give --verbatim %[1]s", p.slots[a.slot].name)
+	case a.kind == unlikeExport:
+		return fmt.Sprintf("%s is padded with spaces, or is a numeric, bytes or a date, which the database's export spells otherwise, so one value could count as two. "+
+			"To spell it as the export does, give --as-exported. If checks and files spell it as these records do, give --verbatim %[1]s", argument(p.slots[a.slot].verbatimName()))
 	case a.kind == untypedBytes:
 		return fmt.Sprintf("%s looks like base64, in which Kafka Connect writes a numeric or bytes, so it would differ from the same value in an export. "+
 			"Have the converter write its schemas, or set the connector's decimal.handling.mode to string. If it is text, give --verbatim %s", argument(a.column), argument(p.slots[a.slot].verbatimName()))

@@ -17,7 +17,7 @@ import (
 )
 
 // Kafka Connect's JSON has a decimal and bytes in base64, and a date as a count of days. By default it puts a schema beside each payload,
-// which names those types. This file reads such values as PostgreSQL's export writes them, so that both roads give one key.
+// which names those types. With Mapping.AsExported, this file reads such values as PostgreSQL's export writes them, so that both roads give one key.
 
 // connectType is a part of such a schema.
 type connectType struct {
@@ -107,8 +107,18 @@ func (j *jsonWalker) applyConnectTypes() {
 		}
 		in.mayBeNull = mayBeNull && replacesNulls
 		if !slices.Contains(j.timeSlots, i) && !s.isTime {
-			in.Value = t.exported(in.Value, j.sources[i].node.object, s)
+			j.respell(in, s, t.exported(in.Value, j.sources[i].node.object, s))
 		}
+	}
+}
+
+// respell gives an input the export's spelling. Callers and earlier releases may have used the record's own for a string, so that takes the mapping's word.
+func (p *plan) respell(in *input, s *slot, exported api.Value) {
+	switch {
+	case p.AsExported || s.kind != schema.String || in.Value == api.CompositeValue() || isUnavailable(exported):
+		in.Value = exported
+	case exported != in.Value:
+		in.unlikeExport = true
 	}
 }
 
@@ -197,11 +207,13 @@ func (j *jsonWalker) raiseBase64() {
 }
 
 // laterSlot returns the slot by which an input is read. That of the row before an update is read as the one after it.
-func (p *plan) laterSlot(i int) *slot {
+func (p *plan) laterSlot(i int) *slot { return &p.slots[p.laterIndex(i)] }
+
+func (p *plan) laterIndex(i int) int {
 	if n := slices.Index(p.earlierSlots, i); n >= 0 {
-		i = p.laterSlots[n]
+		return p.laterSlots[n]
 	}
-	return &p.slots[i]
+	return i
 }
 
 // evenOutColumns is for a change record, or any that has a schema of Connect's. It takes off the spaces that pad a char(n), as the reader of its export does,
@@ -211,8 +223,11 @@ func (b *builder) evenOutColumns() {
 		in := &b.inputs[i]
 		if text := in.Text(); in.Kind() == api.KindString && len(trimPadding(text)) < len(text) {
 			if s := b.laterSlot(i); !s.verbatim && !s.partConfirmed {
-				in.Value = api.StringValue(trimPadding(text))
+				b.respell(in, s, api.StringValue(trimPadding(text)))
 			}
+		}
+		if slot := b.laterIndex(i); in.unlikeExport && slot < b.markValue() {
+			b.raise(unlikeExport, slot, "")
 		}
 		// Debezium has no placeholder for a large geometry that an update has left alone, and writes a null.
 		if in.isNullGeometry && b.change == Update && !b.envelope.hasObject("before") && !slices.Contains(b.Verbatim, earlierRow) {

@@ -41,7 +41,7 @@ func TestAValueIsTheSameInARecordAndInAnExport(t *testing.T) {
 		{"seen", `"type":"string","name":"io.debezium.time.ZonedTimestamp"`, `"2027-01-10T18:46:11.562100Z"`, "2027-01-10 18:46:11.5621+00"},
 		{"seen", `"type":"string","name":"io.debezium.data.Uuid","default":"00000000-0000-0000-0000-000000000000"`, `"00000000-0000-0000-0000-000000000000"`, ""},
 	} {
-		const absent = "--absent seen,amount"
+		const absent = "--absent seen,amount --as-exported"
 		export := loadFor(t, s, "id,time,card,"+c.column+"\n1,1799100000000,c1,"+c.exported+"\n", flags(t, strings.Fields(absent)...))
 		record := connectRecord(c.column, c.columnType, c.value, `"false"`)
 		event, err := decoderWith(t, membersSchema, "--flatten payload.after "+absent).Decode(record, nil)
@@ -52,6 +52,10 @@ func TestAValueIsTheSameInARecordAndInAnExport(t *testing.T) {
 		loadFor(t, s, record, flags(t, strings.Fields("--flatten payload.after "+absent)...)).want(t, Show(s, event))
 
 		if c.column == "seen" {
+			d := decoderWith(t, membersSchema, "--flatten payload.after --absent seen,amount")
+			if _, err := d.Decode(record, nil); err != nil || (len(d.Lacks()) > 0) != (c.exported != "") {
+				t.Errorf("with no choice of a spelling, %s gives %+v and %v", c.value, d.Lacks(), err)
+			}
 			event, err = decoderWith(t, membersSchema, "--flatten payload.after --verbatim seen "+absent).Decode(record, nil)
 			if err != nil || event.Fields[1].Value.Text() != strings.Trim(c.value, `"`) {
 				t.Errorf("with --verbatim, %s gives %v and %v", c.value, event.Fields, err)
@@ -104,6 +108,17 @@ func TestAnUpdatesNullGeometryIsUnknownWithoutTheRowBefore(t *testing.T) {
 		_, err := d.Decode(strings.Replace(insert, `"op":"c"`, op, 1), nil)
 		if lacks := d.Lacks(); err != nil || (len(lacks) > 0) != isUnknown || isUnknown && lacks[0].Name != ambiguousPrefix+"placeholder in seen" {
 			t.Errorf("%s: got %+v and %v", op, lacks, err)
+		}
+	}
+}
+
+func TestADeleteOfAPaddedKeyIsAmbiguousUntilASpellingIsChosen(t *testing.T) {
+	const deletion = `{"op":"d","before":{"id":1,"card":"c1  ","list":"fraud"},"after":null,"source":{"ts_ms":1799100000000,"lsn":5}}`
+	for args, want := range map[string]string{"": "c1  ?", "--verbatim card": "c1  ", "--as-exported": "c1"} {
+		d := decoderWith(t, listsSchema, "--changes insert,update,delete --set type=listing --absent deleted --flatten after --rename source.ts_ms=time "+args)
+		_, _ = d.Decode(deletion, nil) // it is no event
+		if got := d.Removals()[0].Row[d.json.schema.Field("card").ID].Text() + strings.Repeat("?", min(1, len(d.Lacks()))); got != want {
+			t.Errorf("%q removes %q, want %q", args, got, want)
 		}
 	}
 }

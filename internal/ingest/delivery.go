@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
 )
 
@@ -180,6 +181,19 @@ func (d *Decoder) LogEntry() LogEntry {
 		return entry
 	}
 	return LogEntry{isSnapshot: true, endsSnapshot: cmp.Or(b.envelope.text(snapshotKey), headers.Snapshot) == "last", place: b.logPosition()}
+}
+
+// LoggedAt returns the time that Debezium's source gives the last record, or else its ChangeTime if it is an insert, or 0.
+func (d *Decoder) LoggedAt() int64 {
+	for _, c := range d.json.clues {
+		if (c.key == placeKey || c.key == placeDetailKey) && (c.name == "ts_ms" || c.name == "__source_ts_ms") && c.value.Kind() == api.KindInt {
+			return c.value.Int()
+		}
+	}
+	if d.json.change == Insert || d.json.isLogsTime(d.json.columnOf(d.json.timeSlots[0])) {
+		return d.ChangeTime()
+	}
+	return 0
 }
 
 // movingTransaction returns the current change's transaction in PostgreSQL, if a row that changes its partition could count twice.

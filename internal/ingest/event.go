@@ -21,6 +21,7 @@ type input struct {
 	isCut          bool // it is a time that had digits past its millisecond
 	unlikeAvro     bool // a stream spells this value of a Parquet file differently; see spelling.go
 	stated         defaultClaim
+	unlikeExport   bool // the database's export spells it otherwise
 	isNullGeometry bool
 	mayBeNull      bool // it is its column's default, which the converter writes for a null too
 }

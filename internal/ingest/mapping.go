@@ -51,6 +51,7 @@ type Mapping struct {
 	ZeroIsNull   []string `yaml:"zero-is-null"`
 	QuotedText   bool     `yaml:"quoted-text"`
 	Verbatim     []string `yaml:"verbatim"`
+	AsExported   bool     `yaml:"as-exported"`
 	Numeric      []string `yaml:"numeric"`
 	DecimalComma bool     `yaml:"decimal-comma"`
 	DecimalPoint bool     `yaml:"decimal-point"`
@@ -105,6 +106,7 @@ func (m *Mapping) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&m.ZeroIsNull, "zero-is-null", nil, "a 0 in this `FIELD` means that it is missing, as Protobuf writes an unset number")
 	flags.BoolVar(&m.QuotedText, "quoted-text", false, `a CSV cell in quotes is never a missing value, as R writes "NA" beside NA`)
 	flags.StringSliceVar(&m.Verbatim, "verbatim", nil, "take this `FIELD`'s text as it is, even NA or 2.0")
+	flags.BoolVar(&m.AsExported, "as-exported", false, "spell a connector's char(n), numeric, bytea and dates in string fields as the database's export does")
 	flags.StringSliceVar(&m.Numeric, "numeric", nil, "this string `FIELD` holds numbers, so 4021.0 is 4021")
 	flags.BoolVar(&m.DecimalComma, "decimal-comma", false, "numbers are written as 1.234,50")
 	flags.BoolVar(&m.DecimalPoint, "decimal-point", false, "numbers are written as 1,234.50")
@@ -200,7 +202,7 @@ func (m Mapping) Merged() *Mapping {
 	m.ZeroIsNull = slices.Concat(f.ZeroIsNull, m.ZeroIsNull)
 	m.Uncompared = slices.Concat(f.Uncompared, m.Uncompared)
 	m.Parts = m.Parts || f.Parts
-	m.QuotedText = m.QuotedText || f.QuotedText
+	m.QuotedText, m.AsExported = m.QuotedText || f.QuotedText, m.AsExported || f.AsExported
 	if len(m.IDFrom) == 0 && !m.MakeIDs {
 		m.IDFrom, m.MakeIDs = f.IDFrom, f.MakeIDs
 	}

@@ -141,6 +141,8 @@ func (j rowJudge) judgeChange(err error) error {
 		j.makeOwnEvent()
 	case !j.hasOwnID() && j.counts(Delete):
 		j.doubtTakers(reusedID)
+	case j.counts(Delete) && (j.headers.NewKey || j.change == Delete && len(j.tables.removals) > 0): // the update of a primary key is a delete and an insert in one place
+		j.setID(j.event.ID + "/" + string(j.change))
 	}
 	return err
 }
@@ -199,6 +201,13 @@ func (j rowJudge) deletesByEvent() bool {
 func (j rowJudge) dropEvent(err error) error {
 	if _, unreadable := j.time(); unreadable != nil && len(j.tables.removals) > 0 {
 		return err
+	}
+	for _, a := range j.raised {
+		for _, removal := range j.tables.removals {
+			if o := removal.object; slices.Contains(o.key, a.slot) { // another row may be meant
+				j.tables.doubts = append(j.tables.doubts, Lack{Value: j.valueOf(a.ambiguity), Entity: o.entity, Object: o.id, ambiguity: j.explain(a), isOfTable: true, isOfMapping: true})
+			}
+		}
 	}
 	return NoEventError{Change: j.change, isOfRows: true}
 }

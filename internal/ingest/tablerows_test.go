@@ -34,6 +34,7 @@ type listing struct {
 type connector struct {
 	isKeyedByCard, logsWholeRows, unwraps, isMaxwell bool
 	args                                             string
+	isCounted                                        bool // a counter takes the changes too
 	isAlwaysSure                                     bool // it must flag nothing
 
 	records []Record
@@ -144,11 +145,13 @@ func TestATableHasItsDatabasesRowsOrIsFlagged(t *testing.T) {
 		envelope  = "--flatten after --rename source.ts_ms=time --absent deleted "
 		unwrapped = "--rename __source_ts_ms=time,__deleted=deleted --id-from card,__source_lsn"
 	)
-	s := parseSchema(t, []byte(listsSchema))
+	alone := parseSchema(t, []byte(listsSchema))
+	withCounter := parseSchema(t, []byte(listsSchema+"\n      changes: {counter: {}, where: {type: listing}, keep: 1h, bucket: 1m}"))
 	for name, form := range map[string]connector{
 		"the card is the primary key":  {isKeyedByCard: true, args: envelope + "--id-from after.card", isAlwaysSure: true},
 		"whole rows":                   {logsWholeRows: true, args: envelope + "--id-from after.id --verbatim __before", isAlwaysSure: true},
 		"whole rows, by their place":   {logsWholeRows: true, args: envelope + "--id-from after.card,source.lsn --verbatim __before", isAlwaysSure: true},
+		"whole rows, and a counter":    {logsWholeRows: true, isCounted: true, args: envelope + "--id-from after.card,source.lsn --verbatim __before", isAlwaysSure: true},
 		"whole rows, both flattened":   {logsWholeRows: true, args: envelope + "--flatten before --verbatim __before", isAlwaysSure: true},
 		"whole rows, unconfirmed":      {logsWholeRows: true, args: envelope + "--id-from after.id"},
 		"only a serial key":            {args: envelope + "--id-from after.id"},
@@ -157,6 +160,10 @@ func TestATableHasItsDatabasesRowsOrIsFlagged(t *testing.T) {
 		"unwrapped, only a serial key": {unwraps: true, args: unwrapped},
 		"Maxwell":                      {logsWholeRows: true, isMaxwell: true, args: "--flatten data --rename ts=time --absent deleted --id-from data.id", isAlwaysSure: true},
 	} {
+		s := alone
+		if form.isCounted {
+			s = withCounter
+		}
 		for seed := range uint64(200) {
 			random, c, rows := rand.New(rand.NewPCG(seed, 1)), form, map[int]*listing{}
 			d, err := NewDecoder(s, new(flags(t, strings.Fields("--changes insert,update,delete --set type=listing --nullable reason "+c.args)...)))

@@ -9,12 +9,12 @@ Payments without a device shared the UUID of zeros, and an update lost a large g
 
 **Cause.** The JSON was taken as it stood, though the schema beside it names each type. The reader of CSV trims padding, and that of JSON didn't. Connect writes a column's default for a null.
 
-**Fix.** `connectjson.go` reads the schema, once for each distinct text, and gives each value the spelling of `\copy`. A default that stands for a function is a null. Any other default is ambiguous if the converter replaces nulls, which
+**Fix.** `connectjson.go` reads the schema, once for each distinct text, and decodes numbers. A string that `\copy` spells otherwise is ambiguous, until `--as-exported` gives it that spelling or `--verbatim` keeps its own. A default that stands for a function is a null. Any other default is ambiguous if the converter replaces nulls, which
 the record shows: Debezium leaves `source.snapshot` null, and such a converter writes `"false"`. Without a schema a short key that ends in `=` is ambiguous, and so is Debezium's date in Avro.
 
 **A wrong guess.** The geometry was expected to have a placeholder of a fixed form. With PostGIS 3.3 and Debezium 3.7 it is a plain null, even in a `NOT NULL` column. So that null is unknown in an update without the row before.
 
-**Cost.** A stream that has stored the old spellings goes on with the new ones, unless it is given `--verbatim FIELD`. The old keys stay as they are, and can be asked for and erased.
+**Cost.** A stream with such a column needs one of those two flags. [An earlier version](../following-a-database.md#spellings) did without, and split the keys of running streams. The old keys stay as they are, and can be asked for and erased.
 
 **Tests.** `TestAValueIsTheSameInARecordAndInAnExport`, `TestADefaultIsAmbiguousIfTheConverterWritesItForANull`, `TestAKeyInBase64IsAmbiguousWithoutASchema`, `TestDebeziumsDateInAvroIsNoKeyUntilConfirmed` and `TestAnUpdatesNullGeometryIsUnknownWithoutTheRowBefore`.
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -153,6 +154,17 @@ func TestASnapshotAfterChangesFlagsWhatTheConnectorHasMissed(t *testing.T) {
 	s.awaitStream()
 	s.want("c0", "spend", 5, false)
 	s.wantRows("blocked", "none", "c0")
+}
+
+func TestALossIsDatedByTheLastChangeThatALaggingConnectorHasSent(t *testing.T) {
+	s := streamTo(startWithTables(t))
+	s.consume(strings.Fields("--changes insert --set type=payment --flatten after --rename source.ts_ms=time")...)
+	s.sendChange("u", "", "", 1, time.Now().Add(-30*time.Minute))
+	s.sendChange("r", "", "c1:", 2, time.Now())
+	s.awaitStream()
+	if ask(t, s.client, lately.Question{Entity: "card", Key: "c1", Object: "spend", Window: time.Minute, Ago: 25 * time.Minute}).Complete {
+		t.Error("the time after the last change is complete")
+	}
 }
 
 func TestAnInsertAfterItsTransactionsDeleteMayBeAMovedRow(t *testing.T) {

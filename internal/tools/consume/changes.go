@@ -24,8 +24,8 @@ type changeLog struct {
 	latest *[4096]int64
 	floor  int64 // the latest time among the changes before the partition's assignment
 
-	last     ingest.LogEntry
-	lastSent int64
+	last   ingest.LogEntry
+	lastAt int64 // when it was made, which is long before it was sent if the connector is behind
 }
 
 // recalledChanges is how far back a consumer looks when it takes a partition over.
@@ -43,22 +43,26 @@ func (f *Feed) followLog(ctx context.Context, r *Reader, p *partition, record *k
 		}
 	}
 	if entry.BreaksFrom(log.last) {
-		missed := codec.Period{From: lostSince(log.lastSent).From, To: f.sentAt(record) + 1}
+		missed := codec.Period{From: lostSince(log.lastAt).From, To: f.sentAt(record) + 1}
 		r.addLacksIn(missed, r.decoder.MissedChangeLacks(), record, rejections)
 	}
 	if entry.MayBeMovedBy(log.last) {
 		r.decoder.DoubtMove()
 	}
-	log.note(entry, record)
+	log.note(entry, r, record)
 	if isOrdered {
 		log.order(r)
 	}
 	return nil
 }
 
-func (l *changeLog) note(entry ingest.LogEntry, record *kgo.Record) {
-	if entry != (ingest.LogEntry{}) {
-		l.last, l.lastSent = entry, record.Timestamp.UnixMilli()
+func (l *changeLog) note(entry ingest.LogEntry, r *Reader, record *kgo.Record) {
+	if entry == (ingest.LogEntry{}) {
+		return
+	}
+	l.last, l.lastAt = entry, record.Timestamp.UnixMilli()
+	if made := r.decoder.LoggedAt(); isTime(made) {
+		l.lastAt = min(l.lastAt, made)
 	}
 }
 
@@ -77,7 +81,7 @@ func (f *Feed) recallChanges(ctx context.Context, r *Reader, p *partition, end i
 		if !searcher.wasDecoded {
 			return true
 		}
-		log.note(searcher.decoder.LogEntry(), record)
+		log.note(searcher.decoder.LogEntry(), searcher, record)
 		p.hasDeletes = p.hasDeletes || searcher.decoder.WasDelete()
 		if (err == nil || searcher.onlyRemoves(err)) && searcher.decoder.IsOrdered() && timeliness(&event, record, 0, 0) == nil {
 			log.floor = max(log.floor, min(searcher.time, f.now.Load()+maxEarliness))
