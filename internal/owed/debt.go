@@ -46,6 +46,16 @@ func New(run []byte, sinceMs int64, isShared bool) Debt {
 
 func isMark(command []byte) bool { return codec.KindOf(command) == codec.KindMarkMissing }
 
+// HasMark is false for a debt of updates alone.
+func (d Debt) HasMark() bool {
+	for command := range codec.Commands(d.Commands) {
+		if isMark(command) {
+			return true
+		}
+	}
+	return false
+}
+
 // debtKind begins a debt in a run of commands. It is no codec.Kind, so whatever looks for updates in the run passes over it.
 const debtKind = 0xff
 

@@ -40,7 +40,7 @@ func (l *Ledger) foldToLists(id shardmap.ShardID, excess int) {
 		if excess <= 0 {
 			break
 		}
-		if hasMark(e.Commands) {
+		if e.HasMark() {
 			continue
 		}
 		for command := range codec.Commands(e.Commands) {
@@ -56,15 +56,6 @@ func (l *Ledger) foldToLists(id shardmap.ShardID, excess int) {
 	}
 	endList()
 	l.release(id, func(e *Entry) bool { return isListed[e] })
-}
-
-func hasMark(commands []byte) bool {
-	for command := range codec.Commands(commands) {
-		if isMark(command) {
-			return true
-		}
-	}
-	return false
 }
 
 func (l *Ledger) foldToSpans(id shardmap.ShardID, excess int) {

@@ -164,8 +164,9 @@ func (h *Host) offerDebts(g *group, l *tailLead, commands []byte, newest *owed.E
 	return commands, offered
 }
 
+// isToOffer passes over large marks, which would crowd the tails. They come of folding, and the holders fold their own.
 func (l *tailLead) isToOffer(e *owed.Entry) bool {
-	return e.IsReviewed && !e.IsBlind && e.OfferedTo != l.roster.serial && len(e.Commands) <= maxOfferedDebts
+	return e.IsReviewed && !e.IsBlind && e.OfferedTo != l.roster.serial && (len(e.Commands) <= maxOfferedDebts || !e.HasMark())
 }
 
 // takeDebts returns a shard's first debts that pass a test, until they have so many bytes.
