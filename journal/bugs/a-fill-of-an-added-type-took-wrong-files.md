@@ -6,8 +6,8 @@ An independent tester found it in release 1bcdac62, while the other fixes were m
 
 **Cause.** An added type's ledger lacks the events from before it, so a fill passed spans with other values, with more rows or with no count. That held for all of the type's spans, for good.
 
-**Fix.** Only the spans from before the type had all events are excused. That time is the gap of its first objects, or once those are filled, a minute after the last span that a fill has made.
+**Fix.** Only the spans from before the type had all events are excused. That time is the gap of its first objects, or once those are filled, six minutes after the last span that a fill has made.
 
-**Cost.** If a type's first fill brought nothing from its last minute, a later fill may ask for `--since` at the span in which the type was added.
+**Cost.** If a type's first fill brought nothing from its last six minutes, a later fill may ask for `--since` at the span in which the type was added.
 
 **Tests.** `TestAFillOfAnAddedTypeIsHeldToTheEventsThatItHasCounted`.

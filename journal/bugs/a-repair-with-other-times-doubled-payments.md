@@ -16,7 +16,7 @@ Three things show other times, and each covers traffic that the others miss:
 | Consecutive rows with a span's checksum of values, and another of times. | overlapping transactions have changed the order at every minute's end. |
 | About as many rows as events, no span that matches, and the spans' first and last times no more often in the files than by chance. | the six spans nearest to that end have under 50 events. |
 
-Files whose times are only cut to whole seconds have the same events in each minute, and pass. If their values differ too, they pass when each compared span has as many rows as events, and rows in its first and last second.
+Files whose times are only cut to whole seconds have the same events in each minute, and pass. If they correct or add events too, they pass when each compared span has no fewer rows than events, and rows in its first and last second. So in whole seconds a shift of much less than a second can go unseen.
 
 **A wrong turn.** The first version refused whenever the files lacked a saved event's time near an end. That is also true of any repair that replaces wrong events there, and 27 seeds of the
 property tests met that refusal needlessly. Flagging the spans past the ends would have left every such repair with a gap that only the next repair moves on.

@@ -16,10 +16,11 @@ Independent testers found it in release 1bcdac62. A blocklist then gave stale ro
 
 **Fix.** A note of a stream's lack that names a table ends only by a load that replaces it, also once the list of notes overflows. The status prints that load.
 A vouch is refused while a shard that waits for it lacks a load which another shard has had. Fills, top-ups and repairs that would end a table's gap need its columns.
-The load that completes an added table replaces it. An interruption stays flagged until a load has ended. [The design](../cures-and-histories.md) has the reasons.
+The load that completes an added table needs `--replace`. An interruption stays flagged until a load has ended. [The design](../cures-and-histories.md) has the reasons.
 
 **A wrong turn.** The first version replaced the table whenever *some* shard awaited its first load. After a recovery of that one shard, a load of a few changed rows would then have
-emptied all the others. It now does so only if no shard has had other rows, and is refused otherwise (`TestAFewRowsDoNotStandInForAFirstLoadThatAShardHasLost`).
+emptied all the others. The second still implied `--replace`, and a tester saw one loaded row empty a table that a fill had completed. So it is never implied, and not asked of a complete table
+(`TestAFewRowsDoNotStandInForAFirstLoadThatAShardHasLost`, `TestALoadOfOneRowKeepsTheOthersOfATableThatAFillHasCompleted`).
 
 **Cost.** A table that was never loaded needs a load once its stream has lacked a value, where a repair sufficed. Files of one kind of event may need `--absent` for a table's fields.
 

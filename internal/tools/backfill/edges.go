@@ -100,16 +100,22 @@ func (e *edge) mayBeCrossed(repaired codec.Period) bool {
 	return slices.ContainsFunc(e.spans, e.hasAtOtherTimes) || e.sharesNoTimes(repaired) && !e.isCutToSeconds(repaired)
 }
 
-// isCutToSeconds is for files whose values differ too. It reports whether their times are whole seconds, and each span
-// within the period has as many rows as events, from the second of its first to that of its last.
+// isCutToSeconds is for files whose times match no span's. It reports whether each span within the period has rows in the seconds of its
+// first and last event, and none too few.
 func (e *edge) isCutToSeconds(repaired codec.Period) bool {
-	cut := func(time int64) int64 { return time - time%1000 }
 	spans := slices.DeleteFunc(slices.Clone(e.spans), func(s codec.Span) bool { return !repaired.Covers(s.Period()) })
-	return len(spans) > 0 && !slices.ContainsFunc(e.rows, func(u update) bool { return u.time != cut(u.time) }) &&
-		!slices.ContainsFunc(spans, func(s codec.Span) bool {
-			rows := updatesIn(e.rows, codec.Period{From: cut(s.First), To: s.Last + 1})
-			return uint64(len(rows)) != s.Count || rows[0].time != cut(s.First) || rows[len(rows)-1].time != cut(s.Last)
-		})
+	return len(spans) > 0 && !slices.ContainsFunc(spans, func(s codec.Span) bool {
+		rows := updatesIn(e.rows, codec.Period{From: cutToSecond(s.First), To: s.Last + 1})
+		return uint64(len(rows)) < s.Count || !fillInSeconds(rows, s)
+	})
+}
+
+func cutToSecond(time int64) int64 { return time - time%1000 }
+
+// fillInSeconds reports whether some rows have whole seconds as times, from that of a span's first event to that of its last.
+func fillInSeconds(rows []update, span codec.Span) bool {
+	return rows[0].time == cutToSecond(span.First) && rows[len(rows)-1].time == cutToSecond(span.Last) &&
+		!slices.ContainsFunc(rows, func(u update) bool { return u.time != cutToSecond(u.time) })
 }
 
 // hasSameEvents reports whether the rows from the edge on are just the events of the spans that reach into a period.
@@ -134,10 +140,11 @@ func (e *edge) hasAtOtherTimes(span codec.Span) bool {
 	}
 	content := tallyOf(e.rows[:count-1]).Content
 	for first := 0; first+count <= len(e.rows); first++ {
-		if content += tallyOf(e.rows[first+count-1:][:1]).Content; content == span.Content && tallyOf(e.rows[first:][:count]).Identity != span.Identity {
+		run := e.rows[first:][:count]
+		if content += tallyOf(run[count-1:]).Content; content == span.Content && tallyOf(run).Identity != span.Identity && !fillInSeconds(run, span) {
 			return true
 		}
-		content -= tallyOf(e.rows[first:][:1]).Content
+		content -= tallyOf(run[:1]).Content
 	}
 	return false
 }

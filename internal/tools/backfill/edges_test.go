@@ -55,6 +55,9 @@ func TestARepairAmidOtherEventsMayAddSomeAndCutTheirTimes(t *testing.T) {
 			}
 			return rows
 		},
+		"whole seconds and lost events": func(rows []payment) []payment {
+			return changed(append(rows, series("lost", 4, 2*minute, noon+9*minute+30*second)...), func(p *payment) { p.time -= p.time % second })
+		},
 		"whole seconds and other values": func(rows []payment) []payment {
 			return changed(rows, func(p *payment) { p.time, p.shop = p.time-p.time%second, "corrected" })
 		},

@@ -44,7 +44,7 @@ func uncountedBefore(entity *schema.Entity, ledger *codec.Ledger) (before int64)
 	}
 	for _, span := range ledger.Spans[entity.ID] {
 		if span.Count == 0 {
-			before = max(before, span.Last+api.MaxEarliness.Milliseconds())
+			before = max(before, span.Last+(api.MaxLateness+api.MaxEarliness).Milliseconds()) // late events have made counted spans
 		}
 	}
 	return before

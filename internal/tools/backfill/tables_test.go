@@ -171,3 +171,16 @@ func TestARepairInWholeSecondsFlagsOnlyTheRowsThatDiffer(t *testing.T) {
 		c.want(card, "blocked", 0, row)
 	}
 }
+
+func TestALoadOfOneRowKeepsTheOthersOfATableThatAFillHasCompleted(t *testing.T) {
+	c := start(t)
+	events := []payment{{id: "e1", time: noon - 40*day, card: "c3", device: "d1"}, {id: "e2", time: noon - hour, card: "c1", device: "block", shop: "lost"}}
+	c.load(events, Import{})
+	c.evolve(cards(blocklist))
+	c.pass(2 * minute)
+	c.must(c.fill(events, Fill{Objects: []string{"card.blocked"}, Since: time.UnixMilli(noon - 40*day)}))
+	c.want("c1", "blocked", 0, "lost")
+	c.loadBlocked(false, "card,shop\nc2,stolen\n")
+	c.want("c1", "blocked", 0, "lost")
+	c.want("c2", "blocked", 0, "stolen")
+}

@@ -144,6 +144,10 @@ func (w *world) loadTable(table string, s snapshot) (isLoaded bool) {
 		return err
 	})
 	w.t.Logf("%d: load of %s with %+v: %v", w.now, table, s, err)
+	if err != nil && !s.replaces && strings.Contains(err.Error(), "load the whole table, with --replace") {
+		s.replaces = true // it has every card
+		return w.loadTable(table, s)
+	}
 	if err != nil && (hasBegun || !containsAny(err.Error(), "a later snapshot", "take a newer one", "has not ended")) {
 		w.t.Fatal(err)
 	} else if err != nil {

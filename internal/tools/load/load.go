@@ -160,7 +160,7 @@ func (j *Job) try(ctx context.Context) (report Report, err error) {
 		return report, err
 	}
 	j.load.Keys = uint64(report.Keys)
-	if err := j.replaceIfFirst(states); err != nil {
+	if err := j.refuseFirstInPart(states); err != nil {
 		return report, err
 	}
 	if err := errors.Join(spool.flush(), j.checkRows(states)); err != nil {
@@ -191,19 +191,14 @@ func (j *Job) try(ctx context.Context) (report Report, err error) {
 	return report, err
 }
 
-// replaceIfFirst has the load that completes an added table replace it. A late event may have set a row that a change from before the
-// table had deleted.
-func (j *Job) replaceIfFirst(states []codec.TableState) error {
-	isFirst := func(s codec.TableState) bool { return s.LoadedAsOf == 0 && s.AwaitsAsOf > 0 }
-	hasOtherRows := func(s codec.TableState) bool {
-		return s.LoadedAsOf > 0 && (s.Last.Digest != j.load.Digest || !s.Last.Replaces)
+// refuseFirstInPart has the load that completes an added table replace it, since a late event may have set a row that a change from before the
+// table had deleted. It asks for that, since the rows that events have set would go. A fill or the table's keep may have completed it already.
+func (j *Job) refuseFirstInPart(states []codec.TableState) error {
+	isFirst := func(s codec.TableState) bool {
+		return s.LoadedAsOf == 0 && s.AwaitsAsOf > 0 && s.AwaitsAsOf+api.MaxEarliness.Milliseconds() >= s.Now-j.table.Keep
 	}
-	switch {
-	case j.Replace || !slices.ContainsFunc(states, isFirst):
-	case slices.ContainsFunc(states, hasOtherRows):
-		return fmt.Errorf("some shards lack the first load of %s, so load the whole table, with --replace", j.table)
-	default:
-		j.Replace, j.load.Replaces = true, true
+	if !j.Replace && slices.ContainsFunc(states, isFirst) {
+		return fmt.Errorf("%s lacks the changes from before it was added, and its first load stands for all of them. So load the whole table, with --replace", j.table)
 	}
 	return nil
 }

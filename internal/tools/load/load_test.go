@@ -499,7 +499,7 @@ func TestALoadOutlastsAChangeOfTheSchema(t *testing.T) {
 func TestALoadSaysThatItsSnapshotIsOlderThanItsTable(t *testing.T) {
 	c := newCluster(t)
 	c.evolve(strings.Replace(testSchema, "blocked:", "frozen:", 1))
-	if report := c.load(Job{Table: "account.frozen", AsOf: noon.Add(-time.Hour)}, profiles); report.Lacks != (codec.Period{From: noon.Add(-time.Hour).UnixMilli(), To: noon.UnixMilli()}) {
+	if report := c.load(Job{Table: "account.frozen", AsOf: noon.Add(-time.Hour), Replace: true}, profiles); report.Lacks != (codec.Period{From: noon.Add(-time.Hour).UnixMilli(), To: noon.UnixMilli()}) {
 		t.Errorf("the report is %+v", report)
 	}
 	c.want("account.frozen", "a3", "none?")

@@ -79,7 +79,8 @@ func TestTheLoadThatCompletesAnAddedTableRemovesItsStaleRows(t *testing.T) {
 	b.Add(updates[0].Data)
 	c.apply(updates[0].Shard, b.AppendTo(nil))
 	c.want("account.frozen", "a3", "row?")
-	c.load(Job{Table: "account.frozen", AsOf: noon}, profiles)
+	c.wantRefusal("with --replace", Job{Table: "account.frozen", AsOf: noon}, profiles)
+	c.load(Job{Table: "account.frozen", AsOf: noon, Replace: true}, profiles)
 	c.want("account.frozen", "a3", "none")
 
 	c.now = noon.Add(time.Hour)
@@ -104,12 +105,12 @@ func TestALoadIsRefusedWhileRowsFromTheFutureOutrankIt(t *testing.T) {
 }
 
 func TestAFewRowsDoNotStandInForAFirstLoadThatAShardHasLost(t *testing.T) {
-	c, first := newCluster(t), Job{Table: "account.frozen", AsOf: noon}
+	c, first := newCluster(t), Job{Table: "account.frozen", AsOf: noon, Replace: true}
 	c.evolve(strings.Replace(testSchema, "blocked:", "frozen:", 1))
 	old := c.copyOf(1)
 	c.load(first, profiles)
 	c.shards[1] = old
-	c.wantRefusal("with --replace", first, "account\na4\n")
+	c.wantRefusal("with --replace", Job{Table: first.Table, AsOf: noon}, "account\na4\n")
 	c.load(first, profiles)
 	c.want(first.Table, "a1", "row")
 	c.want(first.Table, "a4", "none")
