@@ -20,7 +20,8 @@ a default looks like one. What is left is evidence for each value: it is in the 
 not even in the Kafka key, since `message.key.columns` builds that from the same blank row.
 
 To remove a row whenever its key is known would be simplest. But a topic of profiles has the same key as a blocklist, and its deletes must not unblock a card. So an unknown `where` leads to a removal only if `--set` or `--carries` names the table's
-kind, and the record's key shows that the database has one row for that key. Otherwise that one entity is flagged.
+kind, and the row before is nothing but the record's key, which is then the primary key. Otherwise that one entity is flagged.
+At first any Kafka key would do. A tester keyed a table with soft deletes by `message.key.columns`, and an update of a card's inactive row removed its active one.
 
 ## Order
 

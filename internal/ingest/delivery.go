@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -24,6 +25,8 @@ type Delivery struct {
 // String returns the value of OffsetColumn.
 func (d *Delivery) String() string { return fmt.Sprintf("%d-%d", d.Partition, d.Offset) }
 
+var structMember = regexp.MustCompile(`(?:^|,)([^,=]+)=`)
+
 // keyColumns returns the names of the columns that make the record's key. If that is one bare value, it returns this instead.
 func (d *Delivery) keyColumns() (names []string, bare string) {
 	if d == nil || d.Key == "" {
@@ -31,7 +34,13 @@ func (d *Delivery) keyColumns() (names []string, bare string) {
 	}
 	var cursor apijson.Cursor
 	if cursor.Reset(WithoutConnectSchema(d.Key)); cursor.Peek() != '{' {
-		return nil, cursor.Value().String()
+		bare = cursor.Value().String()
+		if members, isStruct := strings.CutPrefix(bare, "Struct{"); isStruct { // as Connect's StringConverter writes it
+			for _, member := range structMember.FindAllStringSubmatch(members, -1) {
+				names = append(names, member[1])
+			}
+		}
+		return names, bare
 	}
 	for name := range cursor.Members {
 		cursor.Value()

@@ -26,7 +26,7 @@ var tableDoubts = map[ambiguityKind]struct{ name, explanation string }{
 	timeOfRow: {"time of a change", "the time isn't the one that the database's log gives the change, so a table may keep an older row: a delete has its row's old time, " +
 		"and now() is when a transaction began. Give --rename source.ts_ms=time, or __source_ts_ms if the records are unwrapped, and load a snapshot with --replace" + unlessEvents},
 	splitKey: {"partition", "the topic has several partitions, and its records' key isn't a table's, so one row's changes may be read out of order. " +
-		"Give the topic one partition, or key it by the table's key, as with Debezium's message.key.columns. If each key's changes are in one partition already, give --verbatim " +
+		"Give the topic one partition, or key it by the table's key, as with Debezium's message.key.columns and REPLICA IDENTITY FULL. If each key's changes are in one partition already, give --verbatim " +
 		KeyColumn + ". Then load a snapshot with --replace" + unlessEvents},
 	reusedID: {"ID of a change", "the ID doesn't tell one row's changes apart, so a row that is deleted and returns would pass for a resend. " +
 		"Add the place in the log to --id-from, as source.lsn, or else " + OffsetColumn + ", and load a snapshot with --replace" + unlessEvents},

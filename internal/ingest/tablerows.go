@@ -51,7 +51,8 @@ type rowJudge struct {
 	row      schema.Row
 	columnOf func(slot int) string
 	headers  Headers
-	delivery *Delivery // nil in a file
+	delivery *Delivery   // nil in a file
+	walker   *jsonWalker // likewise
 }
 
 // judgeTables fills j.tables. It takes the error of the record's reading, and returns the one that holds. The record has been built,
@@ -178,7 +179,7 @@ func (j rowJudge) removeOldRows(old oldRow, isShared bool) {
 			j.doubtObject(o, unknownOldRow, allEntities)
 		case !key.Matches(old.row):
 		case of == ownEntity && o.tests.Matches(j.row) && (j.change == Update || isShared && o.table.Deletes(j.row)):
-		case o.tests.Matches(old.row), o.isNamedByStream && j.isKeyedBy(o):
+		case o.tests.Matches(old.row), o.isNamedByStream && j.isKeyedBy(o) && j.hasOnlyItsKey():
 			j.tables.removals = append(j.tables.removals, Removal{Target{o.entity, o.id}, j.keyOf(o, old.row), o, of})
 		default:
 			j.doubtObject(o, unknownOldRow, of)

@@ -22,7 +22,7 @@ entities:
       spend:   {counter: {sum: amount}, where: {type: payment}, keep: 1h, bucket: 1m}
       blocked: {table: {fields: [reason], delete: {deleted: true}}, where: {type: listing, list: fraud}}`
 
-// listing is a row of a database's table. The column list has the default "watch".
+// listing is a row of a database's table.
 type listing struct {
 	ID     int    `json:"id"`
 	Card   int    `json:"card"`
@@ -34,8 +34,9 @@ type listing struct {
 type connector struct {
 	isKeyedByCard, logsWholeRows, unwraps, isMaxwell bool
 	args                                             string
-	isCounted                                        bool // a counter takes the changes too
-	isAlwaysSure                                     bool // it must flag nothing
+	defaultList                                      string // the column's default
+	isCounted                                        bool   // a counter takes the changes too
+	isAlwaysSure                                     bool   // it must flag nothing
 
 	records []Record
 	lsn     int
@@ -82,9 +83,9 @@ func (c *connector) write(op string, before, after *listing, headers Headers) {
 	case op == "u":
 		before = nil
 	case c.isKeyedByCard:
-		before = &listing{Card: before.Card, List: "watch"}
+		before = &listing{Card: before.Card, List: c.defaultList}
 	default:
-		before = &listing{ID: before.ID, List: "watch"}
+		before = &listing{ID: before.ID, List: c.defaultList}
 	}
 	value := map[string]any{"op": op, "before": before, "after": after, "source": map[string]any{"ts_ms": at, "lsn": c.lsn}}
 	switch {
@@ -149,13 +150,14 @@ func TestATableHasItsDatabasesRowsOrIsFlagged(t *testing.T) {
 	withCounter := parseSchema(t, []byte(listsSchema+"\n      changes: {counter: {}, where: {type: listing}, keep: 1h, bucket: 1m}"))
 	for name, form := range map[string]connector{
 		"the card is the primary key":  {isKeyedByCard: true, args: envelope + "--id-from after.card", isAlwaysSure: true},
+		"that, and a default":          {isKeyedByCard: true, defaultList: "watch", args: envelope + "--id-from after.card"},
 		"whole rows":                   {logsWholeRows: true, args: envelope + "--id-from after.id --verbatim __before", isAlwaysSure: true},
 		"whole rows, by their place":   {logsWholeRows: true, args: envelope + "--id-from after.card,source.lsn --verbatim __before", isAlwaysSure: true},
 		"whole rows, and a counter":    {logsWholeRows: true, isCounted: true, args: envelope + "--id-from after.card,source.lsn --verbatim __before", isAlwaysSure: true},
 		"whole rows, both flattened":   {logsWholeRows: true, args: envelope + "--flatten before --verbatim __before", isAlwaysSure: true},
 		"whole rows, unconfirmed":      {logsWholeRows: true, args: envelope + "--id-from after.id"},
-		"only a serial key":            {args: envelope + "--id-from after.id"},
-		"unwrapped, keyed by the card": {isKeyedByCard: true, unwraps: true, args: unwrapped, isAlwaysSure: true},
+		"only a serial key":            {defaultList: "watch", args: envelope + "--id-from after.id"},
+		"unwrapped, keyed by the card": {isKeyedByCard: true, unwraps: true, args: unwrapped},
 		"unwrapped, whole rows":        {logsWholeRows: true, unwraps: true, args: unwrapped},
 		"unwrapped, only a serial key": {unwraps: true, args: unwrapped},
 		"Maxwell":                      {logsWholeRows: true, isMaxwell: true, args: "--flatten data --rename ts=time --absent deleted --id-from data.id", isAlwaysSure: true},
@@ -206,12 +208,13 @@ func TestATableHasItsDatabasesRowsOrIsFlagged(t *testing.T) {
 
 func TestWhatATableNeedsOfARecord(t *testing.T) {
 	const (
-		row     = `{"id":1,"card":"c1","list":"fraud","reason":"lost","updated_at":1799100000000}`
-		source  = `"source":{"ts_ms":1799100000000,"lsn":5}`
-		insert  = `{"op":"c","after":` + row + `,` + source + `}`
-		canal   = `{"database":"d","table":"t","isDdl":true,"data":null,"es":1799100000000,`
-		logTime = "--rename source.ts_ms=time "
-		byCard  = `{"schema":{"type":"struct"},"payload":{"card":"c1"}}`
+		row      = `{"id":1,"card":"c1","list":"fraud","reason":"lost","updated_at":1799100000000}`
+		unlisted = `{"id":1,"card":"c1","list":null,"reason":null}`
+		source   = `"source":{"ts_ms":1799100000000,"lsn":5}`
+		insert   = `{"op":"c","after":` + row + `,` + source + `}`
+		canal    = `{"database":"d","table":"t","isDdl":true,"data":null,"es":1799100000000,`
+		logTime  = "--rename source.ts_ms=time "
+		byCard   = `{"schema":{"type":"struct"},"payload":{"card":"c1"}}`
 	)
 	s := parseSchema(t, []byte(listsSchema))
 	for _, c := range []struct {
@@ -226,6 +229,14 @@ func TestWhatATableNeedsOfARecord(t *testing.T) {
 		{insert, logTime, Delivery{Partition: 2, Key: byCard}, "", false},
 		{insert, logTime, Delivery{Partition: 2, Key: `"c1"`}, "", false},
 		{insert, logTime, Delivery{Partition: 2, Key: `{"card":"c1","list":"fraud"}`}, "", false},
+		{insert, logTime, Delivery{Partition: 2, Key: `"Struct{card=c1}"`}, "", false},
+		{insert, logTime, Delivery{Partition: 2, Key: `"Struct{card=c1,id=1}"`}, "partition", true},
+		{`{"op":"u","before":null,"after":` + row + `,` + source + `}`, logTime, Delivery{Key: `"Struct{card=c1}"`}, "", false},
+		// The card may have another row, which is on the list.
+		{`{"op":"d","before":` + unlisted + `,"after":null,` + source + `}`, logTime, Delivery{Key: byCard}, "row before", true},
+		{`{"op":"d","before":` + unlisted + `,"after":null,` + source + `}`, logTime + "--id-from after.card", Delivery{Key: byCard}, "row before", true},
+		{`{"op":"u","before":` + unlisted + `,"after":` + unlisted + `,` + source + `}`, logTime + "--id-from after.id,source.lsn", Delivery{Key: byCard}, "row before", true},
+		{`{"op":"d","before":` + unlisted + `,"after":null,` + source + `}`, logTime + "--verbatim __before --nullable list", Delivery{Key: byCard}, "", false},
 		{insert, logTime, Delivery{Partition: 2, Key: `{"id":1}`}, "partition", true},
 		{insert, logTime, Delivery{Partition: 2}, "partition", true},
 		{insert, logTime + "--verbatim kafka:key", Delivery{Partition: 2}, "", false},
@@ -251,6 +262,15 @@ func TestWhatATableNeedsOfARecord(t *testing.T) {
 		if refusal := sample.Check(); got != c.want || (refusal != nil) != c.isRefused {
 			t.Errorf("%s with %s and %+v: the doubt is %q, want %q; a new stream gets %v", c.record, c.args, c.delivery, got, c.want, refusal)
 		}
+	}
+}
+
+func TestTheRowBeforeOutweighsAKeyThatEqualsAColumnByChance(t *testing.T) {
+	d := decoderWith(t, listsSchema, "--changes insert,update,delete --set type=listing --absent deleted --flatten after --rename source.ts_ms=time")
+	const update = `{"op":"u","before":{"id":5,"card":7,"list":"fraud"},"after":{"id":5,"card":5,"list":"fraud"},"source":{"ts_ms":1799100000000,"lsn":5}}`
+	_, err := d.DecodeRecord(Record{JSON: []byte(update), Delivery: Delivery{Key: "5"}}, nil)
+	if removals := d.Removals(); err != nil || len(removals) != 1 || removals[0].Row[d.json.schema.Field("card").ID].Text() != "7" {
+		t.Errorf("got %+v and %v", removals, err)
 	}
 }
 
