@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	// A link's queue needs no bound in bytes: the protocol bounds what each group has in flight.
-	maxQueuedFrames = 4096
-	linkWriteBytes  = 256 << 10
+	// The protocol bounds the entries that each group has in flight. It repeats reports and debts, so those need a bound of their own.
+	maxQueuedFrames, maxQueuedHeadBytes = 4096, 8 << 20
+
+	linkWriteBytes = 256 << 10
 	// maxKeptLinkBytes keeps each link from holding the room of the largest entry that it ever sent.
 	maxKeptLinkBytes = 4 * linkWriteBytes
 	linkIdle         = 5 * time.Second
@@ -92,12 +93,33 @@ func (n *Node) enqueue(f *replicaset.Frame) (_ *link, mustFlush bool) {
 	if f.Heartbeat != nil && !f.SharesPacket {
 		l.queue = slices.DeleteFunc(l.queue, func(f *replicaset.Frame) bool { return f.Heartbeat != nil }) // only the newest matters
 	}
-	if len(l.queue) < maxQueuedFrames {
+	if l.hasRoomFor(f) {
 		l.queue = append(l.queue, f)
 	}
 	mustFlush = !l.flushing
 	l.flushing, l.used = true, true
 	return l, mustFlush
+}
+
+// hasRoomFor is called under the link's lock. A frame with few reports and debts, such as a vote's, is not lost for the sake of large ones.
+func (l *link) hasRoomFor(f *replicaset.Frame) bool {
+	queued := 0
+	if headBytes(f) > linkWriteBytes/4 {
+		for _, earlier := range l.queue {
+			queued += headBytes(earlier)
+		}
+	}
+	return len(l.queue) < maxQueuedFrames && queued < maxQueuedHeadBytes
+}
+
+func headBytes(f *replicaset.Frame) (bytes int) {
+	for i := range f.Tails.Reports {
+		bytes += f.Tails.Reports[i].Bytes()
+	}
+	for i := range f.Owed {
+		bytes += f.Owed[i].Bytes()
+	}
+	return bytes
 }
 
 // flushLinks begins with the links that checks wait for.
@@ -351,10 +373,10 @@ func appendHead(out []byte, f *replicaset.Frame) []byte {
 	reports, debts := f.Tails.Reports, f.Owed
 	bytes, r, d := 0, 0, 0
 	for ; r < len(reports) && bytes < linkWriteBytes; r++ {
-		bytes += len(reports[r].Batches) + len(reports[r].Hints)
+		bytes += reports[r].Bytes()
 	}
 	for ; d < len(debts) && bytes < linkWriteBytes; d++ {
-		bytes += len(debts[d].Debts) + 8*len(debts[d].Settled)
+		bytes += debts[d].Bytes()
 	}
 	f.Tails.Reports, f.Owed = reports[:r], debts[:d]
 	out = f.AppendHead(out)

@@ -100,3 +100,20 @@ func TestLargeReportsAndDebtsLeaveOnceInFramesOfTheirOwnAheadOfTheMessages(t *te
 		t.Errorf("%d of %d reports and debts have arrived, and %d messages", parts, 2*each, messages)
 	}
 }
+
+func TestALinkThatIsStuckQueuesFewLargeReportsAndDebts(t *testing.T) {
+	l, large := linkBetween(1, 2), make([]byte, linkWriteBytes)
+	for i := range 1000 {
+		f := &replicaset.Frame{Owed: []owed.Message{{Debts: large}}}
+		if i%2 == 0 {
+			f = &replicaset.Frame{Tails: tail.Messages{Reports: []tail.Report{{Hints: large}}}}
+		}
+		if l.hasRoomFor(f) {
+			l.queue = append(l.queue, f)
+		}
+	}
+	vote := &replicaset.Frame{Tails: tail.Messages{Reports: []tail.Report{{Hints: large[:100]}}}}
+	if len(l.queue) != maxQueuedHeadBytes/linkWriteBytes || !l.hasRoomFor(vote) {
+		t.Errorf("the link has queued %d large frames, and has room for a vote: %t", len(l.queue), l.hasRoomFor(vote))
+	}
+}

@@ -125,6 +125,9 @@ type Message struct {
 	Settled []uint64
 }
 
+// Bytes is about the size of the encoded message.
+func (m *Message) Bytes() int { return len(m.Debts) + 8*len(m.Settled) }
+
 // Append encodes the message.
 func (m *Message) Append(dst []byte) []byte {
 	dst = codec.AppendBytes(varint.Append(dst, uint64(m.Group)), m.Debts)

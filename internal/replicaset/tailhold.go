@@ -19,6 +19,7 @@ type copyTail struct {
 	// The batches up to lent have become hints, and those up to shown have gone to a stand-in.
 	lent, shown tail.Place
 	reports     tailReports
+	lastReport  sentReport
 
 	// lead is of the last epoch that the copy has served, or nil. isListed says that Host.awaitedGroups has the group.
 	lead     *tailLead
@@ -61,7 +62,7 @@ func (h *Host) onForward(from *peer, w *Watermarks, m *tail.Forward) {
 			h.hold(g, m)
 			reply.Held, reply.Covered, reply.HasPassed = g.tail.held.Index, g.tail.covered, h.passOn(g, from, w, m)
 		}
-		if isOfEpoch && m.WantsReport && h.disk.synced >= g.tail.ballotAt {
+		if isOfEpoch && m.WantsReport && h.disk.synced >= g.tail.ballotAt && !g.tail.lastReport.mayBeOnItsWay(m.Epoch, h.now.Mono) {
 			h.report(g, from, m.Epoch)
 		}
 	}
@@ -127,6 +128,7 @@ func (h *Host) reportOf(g *group, epoch replica.Epoch, after tail.Place) tail.Re
 func (h *Host) report(g *group, to *peer, epoch replica.Epoch) {
 	r := h.reportOf(g, epoch, tail.Place{})
 	h.addFlags(g, &r)
+	g.tail.lastReport.note(&r, h.now.Mono)
 	f := h.outboxTo(to)
 	f.Tails.Reports = append(f.Tails.Reports, r)
 }

@@ -65,6 +65,9 @@ type Report struct {
 	Hints []byte
 }
 
+// Bytes is about the size of the encoded report.
+func (r *Report) Bytes() int { return len(r.Batches) + len(r.Hints) }
+
 // Messages are those of one frame.
 type Messages struct {
 	// Holder is the sender of the Confirms.
