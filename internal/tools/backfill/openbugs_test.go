@@ -1,0 +1,266 @@
+package backfill
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+func (c *cluster) askCard(card, object string) api.Answer {
+	c.t.Helper()
+	return c.ask(api.Question{Entity: "card", Key: card, Object: object, Window: api.Day})
+}
+
+// isRefusal fails the test for any other error than a refusal with these words.
+func (c *cluster) isRefusal(err error, because string) bool {
+	c.t.Helper()
+	if _, ok := errors.AsType[*Refusal](err); ok && strings.Contains(err.Error(), because) {
+		return true
+	}
+	c.must(err)
+	return false
+}
+
+// The retry comes just before the first try's ID expires, and is lost. The new primary then waits three minutes before it marks that.
+func TestKnownATopUpDoublesALostRetryWhoseGapIsMarkedLate(t *testing.T) {
+	c, retry := start(t), payment{id: "retried", time: noon, card: "c1"}
+	c.live(retry)
+	c.idle(9*minute + 30*second)
+	retry.time = c.now
+	all := []payment{retry, {id: "saved", time: c.now, card: "c1"}}
+	c.live(all[1])
+	c.everywhere(codec.PendingNote{Settled: true}.Command())
+	lostIn := codec.Period{From: c.now - 5*minute, To: c.now + minute + 1}
+	c.everywhere(codec.PendingNote{}.Command())
+	c.idle(3 * minute)
+	c.everywhere(codec.PendingNote{Silent: codec.Roster{codec.Anyone}, LostIn: lostIn}.Command())
+	c.idle(10 * minute)
+	gap, _ := c.gapToTopUp()
+	_, err := c.job(all).TopUp(t.Context(), topUpOf(gap, all))
+	c.must(err)
+	got := c.askCard("c1", "n")
+	knownbug.Expect(t, "journal/bugs/a-late-mark-lets-a-top-up-double-a-retry.md", got.Complete && got.Value == 3, "two events count as three, trusted")
+}
+
+func TestKnownADisjointImportThatIsRepeatedAfterTheVouchCountsTwice(t *testing.T) {
+	c, shop, phone := start(t), series("shop", 20_000, 100, noon-2*hour), series("phone", 1, 0, noon-2*hour-minute-7)
+	c.load(shop, Import{UniqueIDs: true})
+	b := c.backUp()
+	c.load(phone, Import{Disjoint: true})
+	c.pass(hour)
+	c.restore(b)
+	c.repair(codec.Period{From: noon - 3*hour, To: noon - hour}, slices.Concat(shop, phone))
+	c.vouch()
+	_, err := c.job(phone).Import(t.Context(), Import{Disjoint: true})
+	c.isRefusal(err, "")
+	got := c.ask(api.Question{Entity: "card", Key: "c1", Object: "n", Window: 3 * time.Hour, Ago: 2 * time.Hour})
+	knownbug.Expect(t, "journal/bugs/a-vouch-hides-what-a-restore-has-undone.md", got.Complete && got.Value == int64(len(shop))+2, "the repeated row counts twice, trusted")
+}
+
+// Of three loads, a shard loses the last two, and the operator repeats only the third.
+func TestKnownAVouchHidesALostLoadOnceALaterOneIsRepeated(t *testing.T) {
+	c := start(t, blocklist)
+	c.loadBlocked(true, "card,shop\nc2,lost\n")
+	shard := c.shardOf("c1")
+	old := pagesOf(c.copies[shard][0])
+	c.pass(hour)
+	c.loadBlocked(false, "card,shop\nc1,stolen\n")
+	c.pass(hour)
+	c.loadBlocked(false, "card,shop\nc3,lost\n")
+	c.pass(hour)
+	c.recoverFrom(shard, old)
+	c.loadBlocked(false, "card,shop\nc3,lost\n")
+	_, err := c.jobOn("", Options{}).vouch(t.Context())
+	if !c.isRefusal(err, "lately load") {
+		c.pass(8 * minute)
+		c.removeBy(codec.Period{From: noon - hour, To: c.now - 6*minute}, nil) // the gap has no events
+	}
+	got := c.ask(api.Question{Entity: "card", Key: "c1", Object: "blocked"})
+	knownbug.Expect(t, "journal/bugs/a-vouch-hides-what-a-restore-has-undone.md", got.Complete && spell(got) == "", "a blocked card has no row, trusted")
+}
+
+// The cluster has the event just after the period, and the file has it just before the period's end.
+func TestKnownARepairDoublesAnOldLoneEventThatItsFilesPutBeforeItsEnd(t *testing.T) {
+	c, end := start(t), noon+10*minute
+	c.pass(end + second - c.now)
+	c.live(payment{id: "lone", time: c.now, card: "c1", amount: 10})
+	c.pass(2 * hour)
+	rows := c.sendAtCommit("later", c.now+80*minute, 700, 0, 0) // which take the place of the events that the shard names
+	repair := repairOf(codec.Period{From: noon, To: end})
+	repair.Events = 1
+	_, err := c.job([]payment{{id: "lone", time: end - second, card: "c1", amount: 10}}).Repair(t.Context(), repair)
+	c.isRefusal(err, "time")
+	got := c.askCard("c1", "n")
+	knownbug.Expect(t, "journal/bugs/jobs-that-miss-a-wrong-file.md", got.Complete && got.Value == int64(len(rows))+2, "the event counts twice, trusted")
+}
+
+func TestKnownASecondFillTakesFilesThatLackAnEventInTheMidstOfASpan(t *testing.T) {
+	c, history := filledBeyondItsLedger(t)
+	c.evolve(sums(daySum + ", n: {counter: {}, keep: 24h, bucket: 1h}"))
+	c.isRefusal(c.fill(slices.Delete(history, 45, 46), Fill{Objects: []string{"card.n"}}), "lack events")
+	got := c.ask(api.Question{Entity: "card", Key: "c1", Object: "n", Window: 20 * time.Hour})
+	knownbug.Expect(t, "journal/bugs/jobs-that-miss-a-wrong-file.md", got.Complete && got.Value == 99, "99 of 100 events count, trusted")
+}
+
+func TestKnownAStreamsBacklogBringsAnErasedKeyIntoAFieldThatACheckHasGivenSince(t *testing.T) {
+	text := cards(shops, "  shop: {key: device, objects: {n: {counter: {}, keep: 24h, bucket: 1m}}}")
+	s := newStream(&world{cluster: newCluster(t, 1, codec.NewestRules, text)}, false, false)
+	s.appendRecord(0, jsonOf(payment{id: "p", time: s.now, card: "c1", shop: "s1"}), s.now)
+	s.pass(10 * minute)
+	s.erase("shop", "s1")
+	s.evolve(text + "\nchecks: {payment: {uses: {ask: shop.n, window: 1h, key: shop}}}")
+	s.catchUp()
+	question := api.Question{Entity: "card", Key: "c1", Object: "shops", Window: api.Day, Member: api.StringValue("s1")}
+	isFound := s.ask(question).Value == 1
+	s.erase("shop", "s1")
+	s.wantOf(question, 0)
+	knownbug.Expect(t, "journal/bugs/a-backlog-brings-an-erased-key-into-a-later-place.md", isFound, "the card's set has the erased key until the erasure is repeated")
+}
+
+func TestKnownAFillFromATopicKeepsALateRecordFromBeingImported(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	good, late := payment{id: "good", time: s.now, card: "c1", amount: 5}, payment{id: "late", time: s.now - 20*minute, card: "c1", amount: 70}
+	s.appendRecord(0, jsonOf(good), s.now)
+	s.appendRecord(0, jsonOf(late), s.now)
+	s.catchUp()
+	s.want("c1", "n", day, "1?")
+	s.evolve(cards(extra))
+	s.passAndCatchUp(10 * minute)
+	_, err := s.jobWithTopic("", Options{}).Fill(t.Context(), Fill{Objects: []string{"card.extra"}})
+	s.must(err)
+	_, err = s.job([]payment{late}).Import(t.Context(), Import{})
+	knownbug.Expect(t, "journal/bugs/printed-cures-that-fail.md", s.isRefusal(err, "lately repair"), "the import of the dead letter is refused: %v", err)
+}
+
+func TestKnownARepairOfAnErasuresBucketLeavesItsGroupsFlagged(t *testing.T) {
+	c := start(t, "  shop: {key: shop, objects: {cards: {counter: {by: card}, keep: 30d, bucket: 1d}}}")
+	first := noon - 12*hour - 5*day
+	var all []payment
+	for i, hours := range []int64{1, 2, 10, 11, 25, 48} {
+		all = append(all, payment{id: fmt.Sprint(i), time: first + hours*hour, card: []string{"c1", "c2", "c1", "c1", "c1", "c2"}[i], shop: "s1"})
+	}
+	c.load(all, Import{})
+	c.eraseBy(requestFor("card", first+5*hour, "c1"))
+	question := api.Question{Entity: "shop", Key: "s1", Object: "cards", Window: 20 * api.Day}
+	if c.ask(question).Complete {
+		t.Fatal("the erasure has flagged nothing")
+	}
+	repair := repairOf(codec.Period{From: first, To: first + day})
+	repair.Events = countFor(repair, all)
+	c.mustRepair(all, repair)
+	got := c.ask(question)
+	knownbug.Expect(t, "journal/bugs/printed-cures-that-fail.md", !got.Complete, "after the repair of their bucket, the groups are still flagged by %+v", got.Cause())
+}
+
+func TestKnownAShortSetsBacklogFlagsAnotherSetsFirstSightings(t *testing.T) {
+	firstSightingBeside := func(keep string) api.Answer {
+		brief := "  device: {key: device, objects: {amounts: {distinct: {of: amount, first_seen: true}, keep: " + keep + ", bucket: 1s}}}"
+		s := newStream(&world{cluster: newCluster(t, 1, codec.NewestRules, cards(shops, brief))}, false, false)
+		for i := range 60 {
+			s.pass(20 * second)
+			for device := range 10 { // so that every shard has one
+				s.appendRecord(0, jsonOf(payment{id: fmt.Sprint(i, "-", device), time: s.now, card: "c2", device: fmt.Sprint("d", device), shop: "s2", amount: 1}), s.now)
+			}
+		}
+		s.live(payment{id: "first", time: s.now, card: "c1", shop: "s1"})
+		s.catchUp()
+		s.passAndCatchUp(2 * second)
+		return s.ask(api.Question{Entity: "card", Key: "c1", Object: "shops", Member: api.StringValue("s1"), Seen: api.SeenFirst})
+	}
+	if got := firstSightingBeside("1h"); !got.Complete {
+		t.Fatalf("beside a set that keeps the whole backlog, the cause is %+v", got.Cause())
+	}
+	got := firstSightingBeside("1m")
+	knownbug.Expect(t, "journal/bugs/needless-flags-that-remain.md", got.Cause().Code == "first_seen", "a set of another entity type, which keeps 90 days, is flagged")
+}
+
+// badAmount is a record that is saved without its amount.
+func badAmount(p payment) string {
+	return strings.Replace(jsonOf(p), fmt.Sprint(`"amount":`, p.amount), `"amount":`+unknownAmount, 1)
+}
+
+func TestKnownABadFieldsCorrectionIsRefusedOnceAnObjectIsAdded(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	p := payment{id: "p", time: s.now, card: "c1", amount: 7}
+	s.appendRecord(0, badAmount(p), s.now)
+	s.catchUp()
+	s.want("c1", "spend", day, "0?")
+	s.evolve(cards(extra))
+	knownbug.Expect(t, "journal/bugs/corrections-that-leave-a-flag.md", slices.Contains(s.live(p), codec.IDConflict), "the correction is an id_conflict")
+}
+
+func TestKnownACorrectionThatComesBeforeItsBadFieldFlagsTheEntity(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	p := payment{id: "p", time: s.now, card: "c1", amount: 7}
+	s.live(p)
+	s.want("c1", "spend", day, 7)
+	s.appendRecord(0, badAmount(p), s.now)
+	s.catchUp()
+	got := s.askCard("c1", "n")
+	knownbug.Expect(t, "journal/bugs/corrections-that-leave-a-flag.md", got.Value == 1 && !got.Complete, "the right count is flagged by %+v", got.Cause())
+}
+
+func TestKnownACorrectionLeavesTheFlagOfAnUnreadableKey(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	p := payment{id: "p", time: s.now, card: "c1", amount: 7}
+	s.appendRecord(0, strings.Replace(jsonOf(p), `"c1"`, `["c1"]`, 1), s.now)
+	s.catchUp()
+	s.want("c2", "n", day, "0?")
+	s.appendRecord(0, jsonOf(p), s.now)
+	s.passAndCatchUp(minute)
+	if got := s.askCard("c1", "spend"); got.Value != 7 {
+		t.Fatalf("the correction gives %+v", got)
+	}
+	got := s.askCard("c2", "n")
+	knownbug.Expect(t, "journal/bugs/corrections-that-leave-a-flag.md", !got.Complete, "another card is still flagged by %+v", got.Cause())
+}
+
+func TestKnownAFillRefusesTheCorrectedRowOfABadField(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	p := payment{id: "p", time: s.now, card: "c1", amount: 7}
+	s.appendRecord(0, badAmount(p), s.now)
+	s.appendRecord(0, jsonOf(p), s.now)
+	s.catchUp()
+	s.want("c1", "spend", day, 7)
+	s.evolve(cards(extra))
+	s.passAndCatchUp(10 * minute)
+	err := s.cluster.fill([]payment{p}, Fill{Objects: []string{"card.extra"}})
+	knownbug.Expect(t, "journal/bugs/corrections-that-leave-a-flag.md", s.isRefusal(err, "values"), "%v", err)
+}
+
+func TestKnownARowThatMovesToAnotherPartitionCountsTwice(t *testing.T) {
+	s := streamOfCards(t, codec.NewestRules)
+	s.mapping.Flatten, s.mapping.Changes, s.mapping.IDFrom = []string{"after"}, []string{"insert"}, []string{"after.id", "after.open"}
+	change := func(op, side string, isOpen bool, place int) string {
+		return fmt.Sprintf(`{"op":%q,"source":{"lsn":%d},%q:{"id":1,"open":%t,"time":%d,"card":"c1","amount":100}}`, op, place, side, isOpen, s.now)
+	}
+	s.appendRecord(0, change("c", "after", true, 1), s.now)
+	s.catchUp()
+	s.want("c1", "spend", day, 100)
+	s.appendRecord(0, change("d", "before", true, 2), s.now)
+	s.appendRecord(1, change("c", "after", false, 2), s.now)
+	s.catchUp()
+	got := s.askCard("c1", "spend")
+	knownbug.Expect(t, "journal/bugs/records-that-are-misread-with-no-flag.md", got.Complete && got.Value == 200, "one payment of 100 sums to 200, trusted")
+}
+
+func TestKnownAStreamThatBeginsToSendAddressesAsNumbersIsNotFlagged(t *testing.T) {
+	text := strings.Replace(cards("  network: {key: subnet, objects: {n: {counter: {}, keep: 24h, bucket: 1m}}}"), "amount: int", `amount: int, subnet: {derive: "ip_prefix(device, 24, 64)"}`, 1)
+	s := newStream(&world{cluster: newCluster(t, 1, codec.NewestRules, text)}, false, false)
+	question := api.Question{Entity: "network", Key: "203.0.113.0/24", Object: "n", Window: api.Day}
+	s.mayLose = true
+	s.appendRecord(0, jsonOf(payment{id: "text", time: s.now, card: "c1", device: "203.0.113.1"}), s.now)
+	s.catchUp()
+	s.wantOf(question, 1)
+	s.appendRecord(0, strings.Replace(jsonOf(payment{id: "number", time: s.now, card: "c1", device: "x"}), `"x"`, "3405803777", 1), s.now)
+	s.catchUp()
+	got := s.ask(question)
+	knownbug.Expect(t, "journal/bugs/records-that-are-misread-with-no-flag.md", got.Complete && got.Value == 1, "the network counts one of its two events, trusted")
+}
