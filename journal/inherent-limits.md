@@ -1,7 +1,7 @@
 # Limits that no fix can remove
 
 That the right value can't be found doesn't make a limit, since a program may still refuse or flag. A case is a limit only if all that the program can see is the same as in healthy use, or an operator has stated that it is healthy.
-To refuse it is then to refuse healthy use. Someone who wrote none of the arguments has put each entry to that test.
+To refuse it is then to refuse healthy use. Someone who wrote none of the arguments has put most entries to that test; those on connectors, on `_id` and on edited decisions have had no second reader.
 
 ## Limits
 
@@ -26,7 +26,12 @@ To refuse it is then to refuse healthy use. Someone who wrote none of the argume
 | Nodes that are cut off honour a revoked token, and an empty node that has reached no member honours the first admin token. | A cut with no revocation, through which reads must go on, and [a new cluster](bugs/revoked-tokens-return.md). The revocation names the nodes that it has missed. |
 | A [killed load](bugs/a-killed-load-is-unflagged-for-a-minute.md) leaves a table's earlier rows unflagged for 5 seconds. | A running load, whose next beat is on its way. A closed connection could shorten that for a killed process, but not for a lost machine. |
 | Without `--rows`, `load --replace` takes [a file that has lost a few whole lines](bugs/a-cut-snapshot-removed-rows.md). Any load takes a file that ends within its last cell, unless the last load's files ended with a line break. | The export of a table that has lost those rows, and one that writes no last line break. |
-| A schema file with no `# version` [puts back an older definition](bugs/a-stale-schema-file-removes-a-check.md) of a value. | A revert in version control, which has the same bytes. |
+| An invalid record that reuses a saved event's ID flags nothing. | A bad record whose correction came first. |
+| A top-up misses a lost retry whose row has the time of an earlier try that never arrived, if that time [lies before the gap](bugs/a-top-up-counts-a-retry-twice.md). | An event that was never sent. |
+| A `TRUNCATE` or a dropped partition for which the connector sends nothing leaves a table's rows. With `acks=1`, a clean election can cut records that nobody has read. | A quiet table, or a quiet producer. |
+| A placeholder that the connector has renamed is saved. So is a default in place of a `NULL`, in a record without its envelope and schema. | A row that has that value. |
+| A column such as `_id` gives way to the field's own, even if they differ. | A document store's export, whose own ID comes beside the event's. |
+| Decisions that come between an editor's reading their file and replacing it are lost. | Lines that were erased on purpose. |
 | A writer can test a guess of an erased key. | An honest late event, which must be rejected. |
 
 In these cases Lately does refuse or flag, and can do no better:

@@ -1,6 +1,6 @@
 # An event that is stamped ahead bridges a pause of over `keep`
 
-State: fixed for a `keep` under an hour
+State: partly fixed, for a `keep` under an hour
 
 Found by a review of the code, in release 1bcdac62, and shown by an independent tester.
 
@@ -19,7 +19,7 @@ Found by a review of the code, in release 1bcdac62, and shown by an independent 
 **Fix.** From rules 8 on, such a row holds its first sighting in seconds, which no event's milliseconds can be. That member's first sighting is incomplete until its run ends.
 
 **What stays.** A set with a `keep` of an hour or more still joins the two unflagged, if the pause is over `keep` by less than the event is ahead, which is at most a minute. Such a set may be on disk, where copies replay deferred updates at different moments,
-and an era doesn't record its rules. Two copies could then disagree across the upgrade.
+and an era doesn't record its rules. Two copies could then disagree across the upgrade. `TestKnownAnEarlyEventBridgesAPauseInASetThatKeepsAnHour` shows it.
 
 **Test.** `TestFirstSightingsBesideAFastClockAreRightOrIncomplete` and `TestTheDoubtOfABridgedPauseEndsWithItsRun` in `internal/engine`. Both failed without the fix.
 

@@ -33,8 +33,8 @@ from an export of all that the load sent, including the events that were rejecte
 The judge took a rejection as final. Dropping the late tries from the record failed one run of two, by one event: that also dropped the judge's allowance for a check that counts a racer which is then rejected.
 So the judge itself now wants a rejected event to count from its import on, and not before.
 
-**What remains.** No load runs during the recovery that loses writes. The consumer has met only an imitation of Kafka, as
-[its page](../../docs/kafka.md) says, and CI skips the long test of a restore's gap.
+**What remains.** No load runs during the recovery that loses writes. Top-ups and fills from a topic meet real brokers in CI only in their search for offsets,
+and CI skips the long test of a restore's gap.
 
 No expected-to-fail test holds this. What remains is runs that are missing, and no wrong answer is known that such a test could assert.
 

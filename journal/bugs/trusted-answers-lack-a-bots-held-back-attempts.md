@@ -1,6 +1,6 @@
 # Trusted answers about a hot key lacked the attempts that a client was holding back
 
-State: fixed for the keys whose updates yield
+State: partly fixed, for the keys whose updates yield
 
 **Found by** an independent tester, in release 1bcdac62. A trusted answer through a second gateway lacked 684 of a bot's attempts. The release before had flagged those.
 
@@ -13,6 +13,7 @@ An answer that a primary keeps for a repeated check now keeps that flag too.
 deep cuts counted. Nor can it tell an idle client from a paused one, so the flag either outlasted the bot by 41 s or ended too soon. The client knows both.
 
 **What is left.** The name takes as long to arrive as any request of that client. A key that isn't hot, or is a check's only hot key among several during a short cut, is still named only once its update is late. So is any key of a client of the seventh release.
+`TestKnownATrustedAnswerLacksAPausedClientsHeldBackAttempt` shows the first.
 
 **Tests.** `TestNoTrustedAnswerLacksAHotCardsHeldBackAttemptsThoughTheirClientIsPaused`, in the simulator, where attempt 253 counted 183 without the fix. `TestOfUpdatesThatLeaveInTimeOnlyAHotKeysAreNamed` replaces a test that wanted no name at all.
 

@@ -30,7 +30,7 @@ func TestKnownATrustedAnswerLacksAPausedClientsHeldBackAttempt(t *testing.T) {
 		}
 		s.until("the events of refused checks", func() bool { return v.payments.unsaved() == 0 })
 	})
-	knownbug.Expect(t, "journal/bugs/held-back-attempts-of-ordinary-keys.md", isShort, "a card that isn't hot lacks an attempt, trusted")
+	knownbug.Expect(t, "journal/bugs/trusted-answers-lack-a-bots-held-back-attempts.md", isShort, "a card that isn't hot lacks an attempt, trusted")
 }
 
 func TestKnownAnElectionKeepsAnIdleShardOpenToAPowerCutsGap(t *testing.T) {
@@ -57,7 +57,7 @@ func TestKnownAFleetsChecksFailForASecondOnceDatagramsAreDropped(t *testing.T) {
 		before := w.failed()
 		s.run(time.Second / 2)
 		w.perSecond = 0
-		failed += int(w.failed() - before)
+		failed += w.failed() - before
 	})
 	knownbug.Expect(t, "journal/bugs/outages-at-the-limits.md", failed > 0, "%d checks fail a second later, though TCP is open", failed)
 }
