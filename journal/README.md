@@ -254,6 +254,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Checking the seventh release's promises from outside](checking-features-from-outside.md) | Which rule judges each promise in a record of calls under faults, with tables, switches, streams and top-ups, and what isn't judged? |
 | [Checking the seventh release against the earlier ones](checking-the-seventh-release.md) | Do a rolling upgrade, all six releases' data and the reproductions of earlier bugs hold? |
 | [Power cuts on real machines](power-cuts.md) | Does version 7 keep every saved event when one, two or all machines lose their unsynced writes? |
+| [What the eighth release's fixes cost](what-the-eighth-releases-fixes-cost.md) | Does a healthy check take more CPU or packets than in the seventh release? |
 
 ## Bugs
 
@@ -264,10 +265,23 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 - [A change of the schema during an upgrade flags shards for 40 s](bugs/a-schema-change-during-an-upgrade-flags-shards.md)
 - [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
+- [A corrected record is refused, or leaves a flag](bugs/corrections-that-leave-a-flag.md)
+- [A recovery discards acknowledged events that the archive has](bugs/a-recovery-replays-no-archive.md)
+- [A repair or a second fill takes a file that is slightly wrong](bugs/jobs-that-miss-a-wrong-file.md)
+- [A stream's backlog brings an erased key into a field that a check has given since](bugs/a-backlog-brings-an-erased-key-into-a-later-place.md)
+- [A top-up doubles a lost retry if its gap is marked late](bugs/a-late-mark-lets-a-top-up-double-a-retry.md)
+- [A vouch hides what a restore or a recovery has undone](bugs/a-vouch-hides-what-a-restore-has-undone.md)
+- [Calls fail or wait for too long at the limits](bugs/outages-at-the-limits.md)
+- [Healthy use flags answers that are right](bugs/needless-flags-that-remain.md)
+- [Some printed cures are refused, or leave their flag](bugs/printed-cures-that-fail.md)
+- [Some records of a stream give a wrong answer with no flag](bugs/records-that-are-misread-with-no-flag.md)
+- [Some replies and messages mislead](bugs/replies-that-mislead.md)
 
 ### Partly fixed
 
+- [An event that is stamped ahead bridges a pause of over `keep`](bugs/an-early-event-bridges-a-pause.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
+- [Trusted answers about a hot key lacked the attempts that a client was holding back](bugs/trusted-answers-lack-a-bots-held-back-attempts.md)
 
 ### Not reproduced
 
@@ -824,7 +838,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An event given up after a new require is never marked](bugs/give-up-after-new-require.md)
 - [An event is called `rejected`, and counts](bugs/a-rejected-event-counts.md)
 - [An event rejected as erased later gets duplicate](bugs/erased-rejection-keeps-its-id.md)
-- [An event that is stamped ahead bridges a pause of over `keep`](bugs/an-early-event-bridges-a-pause.md)
 - [An event that only an excluding question brought ends with no mark](bugs/an-excluded-event-ends-unmarked.md)
 - [An event that was sent once gets `duplicate`](bugs/a-first-send-gets-duplicate.md)
 - [An event's only call got `duplicate` after a switch](bugs/a-first-try-is-a-duplicate-after-a-switch.md)
@@ -929,6 +942,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Large posts that compete took a node past its memory](bugs/large-posts-take-a-node-past-its-memory.md)
 - [Large posts took a node past its memory bound](bugs/large-posts-pass-the-memory-bound.md)
 - [Large reads ignore their timeouts, and a bot's or a batch's fail other checks](bugs/large-reads-ignore-timeouts.md)
+- [Large refused attempts vanished when the machines rebooted in turn](bugs/a-large-debt-is-lost-to-reboots-in-turn.md)
 - [Legal batches of small records take a consumer past 1 GiB](bugs/large-batches-take-a-consumer-past-its-memory.md)
 - [Listing a shard's keys is not audited](bugs/listing-keys-is-not-audited.md)
 - [Made-up tokens crowd a gateway that can't connect](bugs/made-up-tokens-crowd-an-unconnected-gateway.md)
@@ -989,6 +1003,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Refused events stop counting once they are too late, with no flag](bugs/refused-events-that-become-late-stop-counting.md)
 - [Removed nodes came back as a second cluster](bugs/removed-nodes-return.md)
 - [Renaming a check crashes the nodes that serve it](bugs/renaming-a-check-crashes-nodes.md)
+- [Repeated reports take a node to seven times its budget](bugs/repeated-reports-fill-a-nodes-memory.md)
 - [Replacing the authority cuts off running Python and Java clients](bugs/python-and-java-keep-the-old-authority.md)
 - [Replay calls a null or a first sighting complete that earlier events may change](bugs/replay-calls-early-nulls-complete.md)
 - [Replay doesn't mark windows that start before its data](bugs/replay-calls-early-windows-complete.md)
@@ -1068,7 +1083,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Three results that didn't say what became of their events](bugs/a-result-misstates-its-event.md)
 - [Three tests of real processes fail now and then](bugs/three-tests-fail-now-and-then.md)
 - [Trusted answers about a bot's card lack the attempts that clients hold back](bugs/trusted-answers-lack-held-back-attempts.md)
-- [Trusted answers about a hot key lacked the attempts that a client was holding back](bugs/trusted-answers-lack-a-bots-held-back-attempts.md)
 - [Twenty trusted attempts passed a limit of ten, since a successor went by an old roster](bugs/a-successor-with-an-old-roster-rescues-behind-its-writes.md)
 - [Two S3 servers refuse the SDK's defaults](bugs/two-s3-servers-refuse-the-sdks-defaults.md)
 - [Two checks that save in different ways get the same count](bugs/two-checks-get-one-count.md)
