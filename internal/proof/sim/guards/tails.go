@@ -61,7 +61,7 @@ var tailGuards = []guard{
 	{"a stopping node leaves the rosters", simulator, "replicaset/tailroster.go",
 		"if h.leaving {", "if false {"},
 	{"a stand-in counts the tail", simulator, "replicaset/tailrescue.go",
-		"open.lend(b.Commands, false)", "_ = b"},
+		"open.lend(b.Commands, false)", "_, _ = open, b"},
 	{"a first entry's stamp is late enough for its events", simulator, "replica/lead.go",
 		"max(c.LastStamp(), stamp)", "max(c.LastStamp(), stamp*0)"},
 	{"a holder that drops a tail takes a new name", simulator, "replicaset/tailhold.go",
