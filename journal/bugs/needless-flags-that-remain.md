@@ -11,5 +11,4 @@ State: open
 | Two kills mark a whole shard if it had more refused attempts than its mark files hold, up to about 35 s after their senders have saved them. | [Debts](../debts.md#limits) that are already saved still count. | none |
 | `own_event` comes with no fault: beside changes of the schema, after a short stall, or after fills and repairs. | Only [the first](a-check-that-saves-first-counts-a-refused-stream.md) is traced. | none |
 | Flags outlast an overload by up to 75 s. A handover can flag answers too, as story 34 of `TestTheLogOwnsPendingEvents` shows. | Not traced. | none |
-| For a key without a row, a gap of any age flags a table that takes events. | The table can't tell when a lost event would have come. | none |
 | A consumer with `--check` and `--absent __before` that dies between a check and its save may flag those updates. | It finds the IDs that its own check has saved. | none |

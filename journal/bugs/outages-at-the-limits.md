@@ -14,5 +14,5 @@ State: open
 | Checks fail for about 2.5 s once a firewall drops UDP. A planned switch stops datagrams for a minute. | A client dials only after all its channels have been silent, since eager dials once collapsed a fleet. | `TestKnownAFleetsChecksFailForASecondOnceDatagramsAreDropped` |
 | A sealed region waits out its lease if its seals don't reach the standby. A release that races a promotion can leave both refused. | [The design](../a-sealed-switch.md) learns of that only after the claim. | none |
 | An erasure of 20,000 keys in long sequences takes minutes. | It [rebuilds a sequence](a-bulk-erasure-fills-a-nodes-memory.md) for each key. | none |
-| A rebuild that waits for room stops a drain. | [No other copy of its shards moves](a-rebuild-waits-although-it-fits.md) meanwhile. | none |
+| A rebuild that waits for room stops a drain. | [No other copy of its shards moves](a-rebuild-waits-although-it-fits.md) meanwhile. | `TestKnownARebuildThatWaitsForRoomStopsADrain` |
 | Beside a node that its shards have outgrown, one kill can leave shards with no primary. This is new in the eighth release. | The node has no room for the checkpoint, so the new primary can't commit its first entry. | none |

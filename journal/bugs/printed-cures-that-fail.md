@@ -12,5 +12,5 @@ State: open
 | A top-up or a fill refuses a partition that was only idle, if the brokers have deleted its older records. | It wants a record from before the period. | none |
 | The status prints a top-up where an overlapping gap needs a repair. The top-up then prints that. | Each kind of gap chooses its own cure. | none |
 | `restore --check` passes an archive at which the restore stops, for an erasure that only some shards have. | It loads no checkpoint. | none |
-| Beside a table that follows a database, a repair of payments needs `--absent` and `--force`, and flags the rows of its period until a load. | A repair covers all of an entity's objects, and no export has the table's changes. | none |
-| The repair of a day that was imported in the wrong zone is refused several times, each with a period that is an hour wider. | `gather` takes events that are hours inside the period for ones at its edge. | none |
+| Beside a table that follows a database, a repair of payments needs `--absent` and `--force`, and flags the rows of its period until a load. | A repair covers all of an entity's objects, and no export has the table's changes. | `TestKnownARepairOfPaymentsFlagsATablesRows` |
+| The repair of a day that was imported in the wrong zone is refused several times, each with a period that is an hour wider. | `gather` takes events that are hours inside the period for ones at its edge. | `TestKnownARepairOfADayInTheWrongZoneIsRefused` |

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -263,4 +264,30 @@ func TestKnownAStreamThatBeginsToSendAddressesAsNumbersIsNotFlagged(t *testing.T
 	s.catchUp()
 	got := s.ask(question)
 	knownbug.Expect(t, "journal/bugs/records-that-are-misread-with-no-flag.md", got.Complete && got.Value == 1, "the network counts one of its two events, trusted")
+}
+
+func TestKnownARepairOfADayInTheWrongZoneIsRefused(t *testing.T) {
+	c, first := start(t, shops), noon-12*hour-5*day
+	rows := series("p", 20_000, 4*day/20_000, first+3*day-second)
+	for i := range rows {
+		rows[i].time += c.random.Int64N(second)
+	}
+	c.load(changed(rows, func(p *payment) {
+		if p.time >= first && p.time < first+day {
+			p.time += 2 * hour
+		}
+	}), Import{})
+	_, err := c.job(rows).Repair(t.Context(), repairOf(codec.Period{From: first, To: first + day + 2*hour}))
+	knownbug.Expect(t, "journal/bugs/printed-cures-that-fail.md", c.isRefusal(err, "other times"), "a period that has every event by both of its times is refused")
+}
+
+func TestKnownARepairOfPaymentsFlagsATablesRows(t *testing.T) {
+	c, payments := start(t, blocklist), series("p", 10, second, noon-hour)
+	c.load(append(slices.Clone(payments), payment{id: "b", time: noon - hour, card: "c1", device: "block", shop: "stolen"}), Import{})
+	c.want("c1", "blocked", 0, "stolen")
+	options := Options{Force: true, Mapping: ingest.Mapping{Absent: []string{"shop"}}}
+	_, err := c.jobOn(csvOf(payments), options).Repair(t.Context(), repairOf(codec.Period{From: noon - 2*hour, To: noon - 30*minute}))
+	c.must(err)
+	got := c.ask(api.Question{Entity: "card", Key: "c1", Object: "blocked"})
+	knownbug.Expect(t, "journal/bugs/printed-cures-that-fail.md", !got.Complete, "no repair can leave the table out, and its row is flagged by %+v", got.Cause())
 }
