@@ -99,6 +99,13 @@ entities:
 			t.Errorf("command %d gives %v", i, status)
 		}
 	}
+	// This server has no copy whose schema could allow the command.
+	server := newAdmitting(t).server
+	for rights, want := range map[wire.Rights]wire.Status{wire.RightExtend: wire.NotPrimary, wire.RightRead | wire.RightExtend: wire.NotPrimary, wire.AllRights: wire.OK} {
+		if status, _ := server.vet(rights, 0, filled("card.served")); status != want {
+			t.Errorf("with the rights %v, the end of a served object's fill gives %v", rights, status)
+		}
+	}
 	earlier := *s
 	earlier.Version--
 	if status, _ := judgeExtending(&earlier, filled("card.served")); status == wire.OK {

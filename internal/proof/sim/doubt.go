@@ -1,6 +1,11 @@
 package sim
 
-import "github.com/latelydb/lately/internal/replicaset"
+import (
+	"maps"
+	"slices"
+
+	"github.com/latelydb/lately/internal/replicaset"
+)
 
 type copyID struct {
 	machine *machine
@@ -16,6 +21,20 @@ func (l *oracle) noteDoubt(p *process, shard shardID, v *replicaset.View) {
 		l.doubts[id] = never
 	case l.doubts[id] == never:
 		l.doubts[id] = l.c.now
+	}
+}
+
+// endDoubts keeps a dead process's last view from excusing the answers of other copies.
+func (l *oracle) endDoubts(p *process) {
+	for shard := range shardID(l.c.shards) {
+		l.noteDoubt(p, shard, nil)
+	}
+}
+
+// expectNoDoubt is for a cluster at rest, whose shards have either found every pending event or been marked.
+func (l *oracle) expectNoDoubt() {
+	if !l.c.await(recoveryLimit, func() bool { return !slices.Contains(slices.Collect(maps.Values(l.doubts)), never) }) {
+		l.c.fail("progress", "a copy still makes its answers incomplete for lost memories, %v after the cluster came to rest", recoveryLimit)
 	}
 }
 

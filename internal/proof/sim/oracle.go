@@ -40,6 +40,8 @@ type oracle struct {
 	lostMemory map[nodeID]bool
 	// doubts has, for each copy, until when it last said that its shard may lack pending events.
 	doubts map[copyID]time.Duration
+	// refusesForLong is set by a story that keeps events unsaved until their senders give them up.
+	refusesForLong bool
 	// schemas has the version of each shard's committed schema.
 	schemas map[shardID]uint32
 	// onCommitted, if set, gets each entry of a log once.
@@ -418,7 +420,7 @@ func (l *oracle) decode(a *answer, count, sum *api.Answer) {
 	case sum.Complete || l.recovered[a.key.shard]:
 	case sum.Reason == codec.GapPending.Reason() && (a.key.hasMarkedEvent || l.marked[a.key.shard] || slices.ContainsFunc(a.key.events, wasCountedAndCameTooLate)):
 	case sum.Reason == codec.GapPending.Reason() && (slices.ContainsFunc(a.key.events, a.lacksLateRescue) || l.wasInDoubt(a)):
-	case sum.Reason == codec.GapPending.Reason() && l.lacksOverdueEvent(a):
+	case sum.Reason == codec.GapPending.Reason() && l.refusesForLong && l.lacksOverdueEvent(a):
 	case a.leftOut != nil && a.leftOut.logged > 0: // an event that is committed can no longer be left out
 	default:
 		c.fail("durable", "%s is incomplete for no cause: %s", a.key.name, sum.Reason)

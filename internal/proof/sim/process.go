@@ -74,6 +74,7 @@ func newProcess(m *machine, s *store.Store, state store.State) *process {
 
 func (p *process) end() {
 	p.dead = true
+	p.c.oracle.endDoubts(p)
 	for _, k := range slices.Clone(p.connections) {
 		k.reset()
 	}

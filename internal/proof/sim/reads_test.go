@@ -152,6 +152,7 @@ func TestWritesGoOnWhileOnlyAPrimarysEntriesAreLost(t *testing.T) {
 		t.Skip("simulates three minutes")
 	}
 	tell(t, threeNodes, func(s *story) {
+		s.oracle.refusesForLong = true
 		lost := s.intercept(1, 0, replica.Append)
 		s.probes.start(5 * time.Millisecond)
 		s.save()

@@ -22,6 +22,7 @@ func (s *story) keepFull(machines ...*machine) {
 
 func TestReadsAndFailoversGoOnWhenEveryDiskFillsAtOnce(t *testing.T) {
 	tell(t, roomySegments, func(s *story) {
+		s.oracle.refusesForLong = true
 		s.probes.start(time.Millisecond)
 		s.run(time.Second)
 		s.keepFull(s.machines...)

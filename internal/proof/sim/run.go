@@ -121,6 +121,7 @@ func (c *cluster) runRandomFaults() {
 		c.run(c.network.lateUntil - c.now)
 		c.expectSettled()
 	}
+	c.oracle.expectNoDoubt()
 	c.callers.expectPendingSavedOrMarked()
 	c.callers.expectNormal(max(servedAt, c.network.lateUntil) + recoveryLimit)
 }

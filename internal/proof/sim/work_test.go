@@ -99,6 +99,7 @@ func (s *story) loseLargeMessagesOfN1() {
 
 func TestANodeThatCannotCommitIsLeftOutForLonger(t *testing.T) {
 	tellOnce(t, sixShards, func(s *story) {
+		s.oracle.refusesForLong = true
 		s.warmUp()
 		s.loseLargeMessagesOfN1()
 		s.run(30 * time.Second)

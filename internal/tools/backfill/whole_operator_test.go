@@ -201,8 +201,11 @@ func (r *region) topUpAsPrinted(gap admin.Gap, status *admin.Status) {
 // fillAsPrinted has true and whole files, so it makes each statement about them that a refusal asks for.
 func (r *region) fillAsPrinted(object string) {
 	fill, options := Fill{Objects: []string{object}}, Options{}
-	// A fill takes what it is given, and the model knows a record that came too late only once it is imported.
-	if r.stream != nil && len(r.stream.late) == 0 && r.tryTopic("fill", func(j *Job) (Report, error) { return j.Fill(r.t.Context(), fill) }) {
+	if r.tryTopic("fill", func(j *Job) (Report, error) { return j.Fill(r.t.Context(), fill) }) {
+		// The fill has taken the records that came too late, which the model knows only once they are imported. They must then count once.
+		if len(r.stream.late) > 0 {
+			r.importAsPrinted()
+		}
 		return
 	}
 	for {

@@ -144,7 +144,7 @@ func (w *world) loadTable(table string, s snapshot) (isLoaded bool) {
 		return err
 	})
 	w.t.Logf("%d: load of %s with %+v: %v", w.now, table, s, err)
-	if err != nil && !s.replaces && strings.Contains(err.Error(), "load the whole table, with --replace") {
+	if err != nil && !s.replaces && table == "later" && strings.Contains(err.Error(), "load the whole table, with --replace") {
 		s.replaces = true // it has every card
 		return w.loadTable(table, s)
 	}
@@ -153,7 +153,7 @@ func (w *world) loadTable(table string, s snapshot) (isLoaded bool) {
 	} else if err != nil {
 		return false
 	}
-	if s.datedAt > s.asOf || s.datedAt < s.asOf-minute || w.stream == nil && s.datedAt != s.asOf {
+	if s.datedAt > s.asOf || s.datedAt < s.asOf-minute || (w.stream == nil || table == "profile") && s.datedAt != s.asOf {
 		w.t.Fatal("the rows are dated outside the margin")
 	}
 	given.loaded = append(slices.DeleteFunc(given.loaded, func(earlier snapshot) bool { return earlier.asOf == s.asOf }), s)
