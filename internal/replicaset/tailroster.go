@@ -96,7 +96,7 @@ func (h *Host) planRosters() {
 		r, every := &l.roster, settledNoteEvery.Milliseconds()
 		lastCheck := time.Duration(h.readPath.savedAfterAt.Load())
 		isInUse := lastCheck != 0 && h.now.Mono-lastCheck < rosterIdle || r.wasInUse && h.now.Mono-l.servedAt < rosterIdle
-		if !isInUse && r.settledAt == 0 {
+		if !isInUse && r.settledAt == 0 && len(r.applied) == 0 { // a recovery leaves a roster of lost memories, for which secondaries flag answers
 			continue
 		}
 		var want codec.Roster

@@ -56,3 +56,20 @@ func TestARecoverysLossBeginsBeforeTheSurvivorsUncommittedEntries(t *testing.T) 
 		s.expect(slices.ContainsFunc(ledger.Losses, covers), "a write was lost by %d, and the losses are %+v", lostBy, ledger.Losses)
 	})
 }
+
+func TestARecoveredShardsSecondariesTrustTheirAnswersAgainWithNoCheckThatSavesAfter(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		s.newClient()
+		s.untilHoldersAre(s.machines...)
+		for _, m := range s.machines {
+			m.cutPower()
+		}
+		s.n2.wipe()
+		s.n3.wipe()
+		s.heal()
+		s.playOperator()
+		s.save()
+		s.run(recoveryLimit)
+		s.oracle.expectNoDoubt()
+	})
+}
