@@ -25,7 +25,15 @@ A copy expires data only as it applies entries, so a node that is set aside woul
 So primaries put their sizes in their heartbeats to such a node. It replaces each copy whose primary is a sixteenth smaller, and rejoins once all would fit.
 Without the replacing, a simulated node kept 4.4 MB when its primaries had 344 bytes left.
 
+The first version compared the primary's index with the copy's commit index. That was a wrong guess: a copy that a majority needs keeps committing, so it was [never replaced](bugs/outgrown-nodes-never-rejoin.md).
+Letting such a copy apply its log would also have cured that, but it would take the whole peak that it was set aside for. It loads the smaller checkpoint instead.
+
 ## Where it gives way
 
 If no other voter could lead, the outgrown copies apply their logs and one of them leads, though the shard refuses events. Otherwise a restart of all nodes with a little less memory would answer nothing.
 A node also loads all its own checkpoints at its start, whatever its budget.
+
+Under rules 7 nothing is set aside, since [no primary would tell its size](bugs/an-outgrown-node-stops-a-mixed-cluster.md).
+
+Beside an outgrown node, one more failure can leave a shard with no primary. If the logs were trimmed, the outgrown copy can acknowledge the new primary's first entry only after it has loaded a checkpoint that doesn't fit.
+With `--log-tail 64MiB`, a tester saw 7 and 3 of 24 `primary_only` reads still fail after 35 s. Release 1bcdac62 answered them, by taking the memory. A cure needs a copy that logs with no state at all, which wasn't built.

@@ -72,3 +72,13 @@ func TestNoFetchTakesMoreThanAPartOfTheWorkingMemory(t *testing.T) {
 		t.Errorf("a fetch went on to %d MiB, and ended with %v", use.Used>>20, err)
 	}
 }
+
+func TestANodeFarPastItsBudgetFetchesOnlyToShrinkACopy(t *testing.T) {
+	const budget, used = 1 << 30, 2 << 30
+	for _, shrinks := range []bool{false, true} {
+		f := replicaset.Fetch{Replaces: true, Shrinks: shrinks}
+		if fits := fetchFits(f, used, fetchBudget(f, used, budget)); fits != shrinks {
+			t.Errorf("%+v fits: %v", f, fits)
+		}
+	}
+}

@@ -105,7 +105,7 @@ func (n *Node) stepAndUnlock(input func(*replicaset.Host)) bool {
 	}
 	if at.Mono >= flow.Instant(n.tickAt.Load()) {
 		n.tick(h)
-	} else if !n.room.AwaitsMerges && n.awaitsMerges() || !h.IsOutgrown() && n.memoryUse().Overflows() { // by the next tick, bulk work could have taken much more
+	} else if !n.room.AwaitsMerges && n.awaitsMerges() || h.ShouldSetAside(n.memoryUse()) { // by the next tick, bulk work could have taken much more
 		n.reportRoom(h)
 	}
 	n.server.Step(h, at.Mono, n.unapplied(at.Mono))

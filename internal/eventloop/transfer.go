@@ -112,6 +112,15 @@ func fetchFits(f replicaset.Fetch, used, budget int64) bool {
 	return used < budget || (f.Replaces || f.Urgent) && used < budget+leastWorkingMemory/4 || f.Group == shardmap.Catalog
 }
 
+// fetchBudget leaves some room for a fetch that shrinks a copy, even on a node that has started with far more than its budget.
+// That node has no other way to free memory.
+func fetchBudget(f replicaset.Fetch, used, budget int64) int64 {
+	if f.Shrinks {
+		return max(budget, used-leastWorkingMemory/8)
+	}
+	return budget
+}
+
 // boundedReader ends a fetch before it takes too much of the working memory.
 type boundedReader struct {
 	io.Reader
@@ -126,7 +135,8 @@ func (r boundedReader) Read(p []byte) (int, error) {
 }
 
 func (n *Node) receivePages(f replicaset.Fetch) (store.Checkpoint, *store.Machine, error) {
-	if !fetchFits(f, n.pool.Used(), n.config.MemoryBudget) {
+	budget := fetchBudget(f, n.pool.Used(), n.config.MemoryBudget)
+	if !fetchFits(f, n.pool.Used(), budget) {
 		return store.Checkpoint{}, nil, errNoMemory
 	}
 	source, err := n.askForPages(f)
@@ -136,7 +146,7 @@ func (n *Node) receivePages(f replicaset.Fetch) (store.Checkpoint, *store.Machin
 	between := n.transferPause(f.Urgent)
 	var in io.Reader = pacedReader{source.in, between}
 	if f.Group != shardmap.Catalog {
-		in = boundedReader{in, n.memoryUse}
+		in = boundedReader{in, func() replicaset.MemoryUse { return replicaset.MemoryUse{Used: n.pool.Used(), Budget: budget} }}
 	}
 	checkpoint, machine, err := n.store.Receive(f.Group, in, between)
 	if err == nil && !f.Urgent {

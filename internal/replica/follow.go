@@ -73,8 +73,9 @@ func (c *Copy) onOffer(m *Message) {
 	c.send(m.From, &Message{Kind: Ack, Refused: true, Prev: m.Prev, End: Position{Index: c.verified()}})
 }
 
-// Reload is Install for a copy whose state can't be read. It also takes a checkpoint that the copy has passed, if the log still has the
-// entries after it. The copy then starts again as after a crash, with all its votes and acknowledgements.
+// Reload is Install for a copy that can't read its state, or has no memory to apply its log.
+// It also takes a checkpoint that the copy has passed, if the log still has the entries after it.
+// The copy then starts again as after a crash, with all its votes and acknowledgements.
 func (c *Copy) Reload(b Base, save func(dropLog bool)) bool {
 	if b.Index > c.commit {
 		return c.Install(b, save)

@@ -27,6 +27,8 @@ type Fetch struct {
 	Urgent bool
 	// Replaces says that the copy is a voter, whose old state the checkpoint will free.
 	Replaces bool
+	// Shrinks says that the copy is set aside, and that the peer's is smaller.
+	Shrinks bool
 	// AtLeast, if not zero, is the oldest checkpoint that is of use. The peer writes a new one if need be.
 	AtLeast replica.Index
 	asker   *group
@@ -65,7 +67,7 @@ func (h *Host) startFetches() {
 			}
 			g.fetching = true
 			h.fetching = append(h.fetching, from)
-			h.out.Fetches = append(h.out.Fetches, Fetch{g.id, from, pass.urgent, voter, atLeast, g})
+			h.out.Fetches = append(h.out.Fetches, Fetch{g.id, from, pass.urgent, voter, atLeast != 0 && h.skipsEntries(g), atLeast, g})
 		}
 	}
 }
@@ -106,7 +108,7 @@ func (h *Host) Fetched(f Fetch, c store.Checkpoint, m *store.Machine) {
 	}
 	current := h.group(g.id) == g && c.Base.Epoch.Branch() == g.copy.Ballot().Epoch.Branch()
 	install := g.copy.Install
-	if current && g.needsReplacing() {
+	if current && (g.needsReplacing() || f.Shrinks && h.skipsEntries(g)) {
 		install = g.copy.Reload
 	}
 	if !current || !install(c.Base, func(dropLog bool) { h.publishCheckpoint(g, c, dropLog) }) {

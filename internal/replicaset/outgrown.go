@@ -16,7 +16,8 @@ import (
 //   - A primary whose other voters suffice sends it no entries, and ignores its memory if those have room.
 //   - Its data doesn't expire meanwhile. So primaries tell it their sizes, and it replaces each copy that is larger.
 //
-// It rejoins once those sizes fit. A copy is not set aside if no other could lead. journal/outgrown-nodes.md has the reasons.
+// It rejoins once those sizes fit. A copy is not set aside if no other could lead, nor before RulesV8, when no primary would tell its size.
+// journal/outgrown-nodes.md has the reasons.
 
 const (
 	// outgrownLasts is the least time for which copies are set aside, and between two tries to shrink one.
@@ -43,6 +44,11 @@ type CopySize struct {
 	At replica.Index
 }
 
+// ShouldSetAside reports whether SetMemoryUse would newly set the node's copies aside.
+func (h *Host) ShouldSetAside(use MemoryUse) bool {
+	return use.Overflows() && !h.room.IsOutgrown && h.shards.Rules >= codec.RulesV8
+}
+
 // SetMemoryUse precedes each SetRoom.
 func (h *Host) SetMemoryUse(use MemoryUse) {
 	switch {
@@ -55,6 +61,9 @@ func (h *Host) SetMemoryUse(use MemoryUse) {
 
 // NoteNoRoom sets the node's copies aside. The shell also calls it for a checkpoint that it has had no memory to load.
 func (h *Host) NoteNoRoom() {
+	if h.shards.Rules < codec.RulesV8 {
+		return
+	}
 	h.outgrownUntil = h.now.Mono + outgrownLasts
 	h.setOutgrown(true)
 }
@@ -141,18 +150,18 @@ func (h *Host) skipsEntries(g *group) bool {
 	return h.room.IsOutgrown && !g.copy.View().Leads && h.isSetAside(g, h.self)
 }
 
-// sourceWhileAside is sourceFor for a copy that is set aside.
+// sourceWhileAside is sourceFor for a copy that is set aside. If a majority needs that copy, it has committed far more than it has applied.
 func (h *Host) sourceWhileAside(g *group) (shardmap.NodeID, replica.Index) {
 	if from := g.copy.PagesFrom(); from != 0 && h.blocksCommits(g) {
 		return from, 0
 	}
 	size, isKnown := h.primarySize(g)
-	_, _, commit, _ := g.copy.Indexes()
-	if own := g.machine.Bytes(); !isKnown || size.Bytes >= own-own/shrinkPart || size.At <= commit {
+	_, applied, _, _ := g.copy.Indexes()
+	if own := g.machine.Bytes(); !isKnown || size.Bytes >= own-own/shrinkPart || size.At <= applied {
 		g.shrinksAt = 0
 		return 0, 0
 	}
-	if g.shrinksAt <= commit {
+	if g.shrinksAt <= applied {
 		g.shrinksAt = size.At
 	}
 	return g.copy.View().Primary, g.shrinksAt

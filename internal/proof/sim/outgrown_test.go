@@ -11,15 +11,13 @@ import (
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const smallBudget = 2 << 20
 
-// outgrow has the shards take three times n3's budget while that is down, and starts it again. It returns the most that n3 has used since.
-func (s *story) outgrow() (peak func() int64) {
-	s.run(time.Second)
-	s.n3.kill()
-	s.n3.stateBudget = smallBudget
+// fill has the shards take three times smallBudget.
+func (s *story) fill() {
 	w, payload := s.newCrowd(1), strings.Repeat("p", 900)
 	w.send = func(l *caller, done func(*api.Error)) {
 		events := []api.Event{w.newEvent(l, fmt.Sprint("new", w.sent), 0, payload)}
@@ -31,6 +29,14 @@ func (s *story) outgrow() (peak func() int64) {
 	s.until("enough data", func() bool { return s.n1.process.stateBytes() > 3*smallBudget })
 	w.perSecond = 0
 	s.run(time.Second)
+}
+
+// outgrow has the shards take three times n3's budget while that is down, and starts it again. It returns the most that n3 has used since.
+func (s *story) outgrow() (peak func() int64) {
+	s.run(time.Second)
+	s.n3.kill()
+	s.n3.stateBudget = smallBudget
+	s.fill()
 	s.n3.start()
 	var most int64
 	var watch func()
@@ -113,5 +119,51 @@ func TestNodesThatAreAllOutgrownStillAnswer(t *testing.T) {
 			s.expect(m.process.host.IsOutgrown(), "%v is not outgrown", m)
 			m.stateBudget = 0
 		}
+	})
+}
+
+// expectWritesOnceExpired waits for the expiry of what fill has saved.
+func (s *story) expectWritesOnceExpired(limited ...*machine) {
+	s.run(57 * time.Minute)
+	for _, m := range limited {
+		s.expect(!m.process.host.IsOutgrown() && m.process.stateBytes() < smallBudget/2, "%v has %d bytes, and n1 %d", m, m.process.stateBytes(), s.n1.process.stateBytes())
+	}
+	s.expectWritesEverywhere()
+}
+
+func TestOutgrownNodesThatAMajorityNeedsRejoinOnceTheDataHasExpired(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	for name, story := range map[string]func(*story){
+		"two of three": func(s *story) {
+			s.fill()
+			for _, m := range []*machine{s.n2, s.n3} {
+				m.stateBudget = smallBudget
+				s.restart(m)
+				s.until("an overflow", func() bool { return m.process.host.IsOutgrown() })
+				s.run(5 * time.Second)
+			}
+			s.expectWritesOnceExpired(s.n2, s.n3)
+		},
+		"one beside a dead one": func(s *story) {
+			s.outgrow()
+			s.n2.kill()
+			s.expectWritesOnceExpired(s.n3)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tellOnce(t, crowded.with(func(s *shape) { s.shards, s.logTail = 3, 64<<20 }), story)
+		})
+	}
+}
+
+func TestUnderRules7ANodePastItsBudgetStopsNoWritesOnceTheDataHasExpired(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	t.Parallel()
+	tellOnce(t, crowded.with(func(s *shape) { s.shards, s.oldRules = 3, codec.RulesV7 }), func(s *story) {
+		s.fill()
+		s.n3.stateBudget = smallBudget
+		s.restart(s.n3)
+		s.expectWritesOnceExpired(s.n3)
 	})
 }
