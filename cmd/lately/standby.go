@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"github.com/latelydb/lately/internal/archive/lease"
 	"github.com/latelydb/lately/internal/tools/backfill"
 	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/words"
 )
 
@@ -124,6 +126,7 @@ func promote(cmd *cobra.Command, conn *connection, config transport.Config, a *a
 		return err
 	}
 	outcome := "This cluster was promoted already."
+	var notInherited []codec.Gap
 	if !cluster.IsOpen() {
 		err := cluster.Sync(ctx)
 		if stopProgress(); err != nil {
@@ -138,6 +141,9 @@ func promote(cmd *cobra.Command, conn *connection, config transport.Config, a *a
 			}
 		}
 		printShardAges(cmd, cluster.Status())
+		if !oldIsOff {
+			notInherited = findGapsNotInherited(ctx, cluster.Client)
+		}
 		if err := cluster.Open(ctx); errors.Is(err, follow.ErrMayStillServe) {
 			return fmt.Errorf("%w; %s", err, giveYourWord)
 		} else if err != nil {
@@ -165,16 +171,26 @@ func promote(cmd *cobra.Command, conn *connection, config transport.Config, a *a
 	if err := finishTakeover(cmd, cluster.Target); err != nil {
 		return err
 	}
-	return printStepsAfterPromotion(cmd, conn, cluster)
+	return printStepsAfterPromotion(cmd, conn, cluster, notInherited)
 }
 
-func printStepsAfterPromotion(cmd *cobra.Command, conn *connection, cluster *follow.Cluster) error {
+// findGapsNotInherited must precede the opening. From then on, senders mark the events that they give up, and often save them after all.
+func findGapsNotInherited(ctx context.Context, client *transport.Client) []codec.Gap {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second) // no region serves meanwhile, but the opening too must wait for an election
+	defer cancel()
+	if backfill.MayHaveGap(ctx, client, codec.GapPending) {
+		return nil
+	}
+	return []codec.Gap{codec.GapPending}
+}
+
+func printStepsAfterPromotion(cmd *cobra.Command, conn *connection, cluster *follow.Cluster, notInherited []codec.Gap) error {
 	sealed, err := cluster.CountSealed(cmd.Context())
 	switch shards := cluster.Client.Shards(); {
 	case err != nil:
 		return fmt.Errorf("the cluster serves, but listing your next steps failed; run the same command again: %w", err)
 	case sealed == shards:
-		printAfterSwitch(cmd, cluster.Client)
+		printAfterSwitch(cmd, cluster.Client, notInherited)
 		return nil
 	case sealed > 0:
 		fmt.Fprintf(cmd.OutOrStdout(), "The old cluster had sealed %d of %d shards. Only the others have a gap.\n", sealed, shards)
@@ -184,9 +200,9 @@ func printStepsAfterPromotion(cmd *cobra.Command, conn *connection, cluster *fol
 }
 
 // printAfterSwitch also names the cures of the gaps that the old cluster had, and that the new one has inherited.
-func printAfterSwitch(cmd *cobra.Command, client *transport.Client) {
+func printAfterSwitch(cmd *cobra.Command, client *transport.Client, notInherited []codec.Gap) {
 	out, due := cmd.OutOrStdout(), ", and no vouch or repair is needed."
-	switch advice, err := backfill.Advise(cmd.Context(), client); {
+	switch advice, err := backfill.Advise(cmd.Context(), client, notInherited...); {
 	case err != nil:
 		due = ". lately status lists any gaps that it had."
 	case len(advice) > 0:

@@ -287,11 +287,22 @@ const describeUndone = "Answers say complete: false, because a restore or a reco
 	"that were made after its backup or copy. Repeat those, the erasures first. Then, or if there were none, run:\n  lately vouch"
 
 // Advise explains why a cluster marks all entities' answers incomplete, and names the commands that make them complete.
-func Advise(ctx context.Context, cluster Cluster) (lines []string, err error) {
+func Advise(ctx context.Context, cluster Cluster, except ...codec.Gap) (lines []string, err error) {
 	j := NewJob(cluster, nil, nil, Options{})
 	j.ledgers, err = j.readLedgers(ctx)
 	if err != nil {
 		return nil, err
 	}
+	for _, ledger := range j.ledgers {
+		ledger.Losses = slices.DeleteFunc(ledger.Losses, func(loss codec.Loss) bool { return slices.Contains(except, loss.Gap) })
+	}
 	return j.describeLosses(j.ledgers), nil
+}
+
+// MayHaveGap is false if no shard has a loss of that kind.
+func MayHaveGap(ctx context.Context, cluster Cluster, gap codec.Gap) bool {
+	ledgers, err := NewJob(cluster, nil, nil, Options{}).readLedgers(ctx)
+	return err != nil || slices.ContainsFunc(ledgers, func(l *codec.Ledger) bool {
+		return slices.ContainsFunc(l.Losses, func(loss codec.Loss) bool { return loss.Gap == gap })
+	})
 }
