@@ -15,4 +15,6 @@ State: open
 | A sealed region waits out its lease if its seals don't reach the standby. A release that races a promotion can leave both refused. | [The design](../a-sealed-switch.md) learns of that only after the claim. | none |
 | An erasure of 20,000 keys in long sequences takes minutes. | It [rebuilds a sequence](a-bulk-erasure-fills-a-nodes-memory.md) for each key. | none |
 | A rebuild that waits for room stops a drain. | [No other copy of its shards moves](a-rebuild-waits-although-it-fits.md) meanwhile. | `TestKnownARebuildThatWaitsForRoomStopsADrain` |
-| Beside a node that its shards have outgrown, one kill can leave shards with no primary. This is new in the eighth release. | The node has no room for the checkpoint, so the new primary can't commit its first entry. | none |
+| Beside a node that its shards have outgrown, one kill can leave shards with no primary. This is new in the eighth release. | The node has [no room for the checkpoint](../outgrown-nodes.md#where-it-gives-way), so the new primary can't commit its first entry. | none |
+| During an upgrade, such a node goes past its budget, and its shards refuse events. | It [sets nothing aside](an-outgrown-node-stops-a-mixed-cluster.md) under rules 7. | none |
+| A node with half a core that restarts in a flood is not ready for 19 to over 40 s. This was seen while the eighth release was being made. | Not traced. | none |
