@@ -48,3 +48,13 @@ func TestKnownAnUpdateThatLeavesTheWhereKeepsARowUnderAPaddedKey(t *testing.T) {
 	}
 	knownbug.Expect(t, "journal/bugs/records-that-are-misread-with-no-flag.md", !isFlagged("watch"), "a row that was loaded without the padding stays, with no flag")
 }
+
+// The record's key is not its primary key, and the database logs no row before an update. The card also has a row that is on the list.
+func TestKnownAnUpdateOfAnUnlistedRowRemovesTheListedOne(t *testing.T) {
+	d := decoderWith(t, listsSchema, "--changes insert,update,delete --set type=listing --absent deleted --flatten after --rename source.ts_ms=time --id-from after.id,source.lsn")
+	const change = `{"op":"u","before":null,"after":{"id":2,"card":"c1","list":"watch","reason":"lost"},"source":{"ts_ms":1799100000000,"lsn":9}}`
+	if _, err := d.DecodeRecord(Record{JSON: []byte(change), Delivery: Delivery{Key: `{"card":"c1"}`}}, nil); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "journal/bugs/records-that-are-misread-with-no-flag.md", len(d.Removals()) > 0 && len(d.Lacks()) == 0, "the card's listed row is removed, with no flag")
+}
