@@ -96,7 +96,8 @@ func (h *Host) planRosters() {
 		r, every := &l.roster, settledNoteEvery.Milliseconds()
 		lastCheck := time.Duration(h.readPath.savedAfterAt.Load())
 		isInUse := lastCheck != 0 && h.now.Mono-lastCheck < rosterIdle || r.wasInUse && h.now.Mono-l.servedAt < rosterIdle
-		if !isInUse && r.settledAt == 0 && len(r.applied) == 0 { // a recovery leaves a roster of lost memories, for which secondaries flag answers
+		mayListLost := l.epoch.IsRecovery() && slices.ContainsFunc(r.applied, func(id uint64) bool { return !isSender(id) }) // for which secondaries flag answers
+		if !isInUse && r.settledAt == 0 && !mayListLost {
 			continue
 		}
 		var want codec.Roster

@@ -8,7 +8,7 @@ Once it demanded an end, seed 1979 had two secondaries that still flagged after 
 **Cause.** A recovery keeps the shard's roster, and resets the time at which the shard was last settled. The primary took that for a shard that has never had a pending event, and left its roster alone.
 So the roster went on listing memories that were lost, which is what makes a secondary flag its answers.
 
-**Fix.** A primary empties an unused roster whatever that time is.
+**Fix.** The primary of a recovery empties an unused roster that lists a holder. The first version emptied any unused roster, which also changed runs that had no recovery.
 
 **Test.** `TestARecoveredShardsSecondariesTrustTheirAnswersAgainWithNoCheckThatSavesAfter`, in the simulator. Every random run now also demands that no copy has that flag 2 s after the cluster has come to rest.
 
