@@ -115,14 +115,18 @@ func (h *Host) adoptDebts(g *group, from shardmap.NodeID, run []byte) {
 // others' answers may have left with a flag. An update that is too late by now may have been saved, and its ID forgotten.
 func (h *Host) oweEarlierBatches(g *group, before replica.Epoch) {
 	var commands []byte
+	nowMs := h.now.WallMs
+	if !h.readPath.clockAgrees(h.now) { // by which every update might seem out of time
+		nowMs = g.copy.LastStamp()
+	}
 	h.tails.After(g.id, tail.Place{}, func(b tail.Batch) {
 		for command := range codec.Commands(b.Commands) {
-			if u, isUpdate := codec.FirstUpdate(command); isUpdate && b.Epoch < before && !engine.MayBeOutOfTime(u.Time, h.now.WallMs) {
+			if u, isUpdate := codec.FirstUpdate(command); isUpdate && b.Epoch < before && !engine.MayBeOutOfTime(u.Time, nowMs) {
 				commands = codec.AppendCommand(commands, command)
 			}
 		}
 	})
-	h.addDebt(g.id, owed.New(commands, h.now.WallMs, true))
+	h.addDebt(g.id, owed.New(commands, nowMs, true))
 }
 
 // reportedDebts returns the Hints of a tail.Report, and whether those are all.
@@ -211,7 +215,10 @@ func (h *Host) leadDebts(g *group, l *tailLead, isReviewed bool) {
 	}
 	h.dropNeedlessBlindDebts(g, l)
 	isDue := func(e *owed.Entry) bool {
-		return h.now.Mono-e.Since >= owed.DueAfter && (!e.IsBlind || h.now.Mono >= l.servedAt+blindDebtsWait)
+		// The node may have dated the debt while its clock was wrong. mayRescue has seen to it that the clock is right now.
+		ageMs := h.now.WallMs - e.SinceMs
+		isYoung := 0 <= ageMs && ageMs < owed.DueAfter.Milliseconds()
+		return h.now.Mono-e.Since >= owed.DueAfter && !isYoung && (!e.IsBlind || h.now.Mono >= l.servedAt+blindDebtsWait)
 	}
 	if isReviewed && l.settling.at == 0 && h.mayRescue(g) && !h.shards.Restoring {
 		if due := h.takeDebts(g.id, h.roomForDebts(g), isDue); len(due) > 0 {

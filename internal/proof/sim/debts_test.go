@@ -185,6 +185,15 @@ func TestARefusedEventFlagsItsCardForAsLongAsTheLogTakesNothing(t *testing.T) {
 
 // n1's answer leaves with a flag, since no holder gets its batch. n2 then settles the shard without n1's tail.
 func TestAnAttemptThatOnlyADeadPrimarysTailHasIsSavedWhenThatReturns(t *testing.T) {
+	returnWithAnAttempt(t, 0)
+}
+
+func TestAFormerPrimaryKeepsItsAttemptsThoughItsClockHasJumped(t *testing.T) {
+	returnWithAnAttempt(t, time.Hour)
+}
+
+// returnWithAnAttempt has a primary die with the only tail that holds an attempt, and return with a clock that is wrong at first.
+func returnWithAnAttempt(t *testing.T, jump time.Duration) {
 	tellTimes(t, datacentre, 3, func(s *story) {
 		sender := s.newClient()
 		s.untilHoldersAre(s.machines...)
@@ -201,6 +210,10 @@ func TestAnAttemptThatOnlyADeadPrimarysTailHasIsSavedWhenThatReturns(t *testing.
 		s.n1.kill()
 		s.watch(func(*replicaset.Frame) {})
 		s.run(electionLimit)
+		s.n1.jumpMs = jump.Milliseconds()
+		s.heal()
+		s.run(2 * time.Second)
+		s.n1.jumpMs = 0
 		s.expectSavedOrMarked(k)
 	})
 }
@@ -316,4 +329,22 @@ func (s *story) runFaultsBesideDebts() {
 	for _, m := range s.machines {
 		s.expect(!m.process.host.HoldsUnsavedEvents(), "%v still has debts", m)
 	}
+}
+
+// The oracle fails the story if the card is marked.
+func TestAHolderWhoseClockHasJumpedLeavesADebtsSenderItsTime(t *testing.T) {
+	tellTimes(t, datacentre, 3, func(s *story) {
+		sender, reader := s.newClient(), s.newClient()
+		s.untilHoldersAre(s.machines...)
+		s.n2.jumpMs = time.Hour.Milliseconds()
+		k := s.refuseEvent(sender)
+		s.run(time.Second)
+		s.n2.jumpMs = 0
+		s.run(3 * time.Second)
+		s.planner.want(0, 2, 1, 3)
+		s.until("n2 to lead", func() bool { return s.n1.view(0).Primary == s.n2.id })
+		s.run(3 * time.Second)
+		s.expect(s.answerAbout(reader, k).complete, "%v was marked within seconds", k)
+		s.expectSavedOrMarked(k)
+	})
 }
