@@ -271,6 +271,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A stream's backlog brings an erased key into a field that a check has given since](bugs/a-backlog-brings-an-erased-key-into-a-later-place.md)
 - [A top-up doubles a lost retry if its gap is marked late](bugs/a-late-mark-lets-a-top-up-double-a-retry.md)
 - [A vouch hides what a restore or a recovery has undone](bugs/a-vouch-hides-what-a-restore-has-undone.md)
+- [Beside an outgrown node, one failure leaves shards with no primary](bugs/one-failure-beside-an-outgrown-node.md)
 - [Calls fail or wait for too long at the limits](bugs/outages-at-the-limits.md)
 - [Healthy use flags answers that are right](bugs/needless-flags-that-remain.md)
 - [Some printed cures are refused, or leave their flag](bugs/printed-cures-that-fail.md)
@@ -540,6 +541,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A node that was frozen with its clocks revived a replaced region](bugs/a-frozen-node-revives-a-replaced-region.md)
 - [A node whose log was not read kept a restarted peer out](bugs/a-stalled-log-keeps-a-restarted-peer-out.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
+- [A node with a wrong clock marked a debt at once, or dropped it](bugs/a-wrong-clock-misdates-a-debt.md)
 - [A node without new connections keeps its primaries](bugs/a-node-without-new-connections-keeps-its-primaries.md)
 - [A node's stall failed a big merchant's check as `hot_key`](bugs/a-stall-fails-a-merchant-as-a-hot-key.md)
 - [A null parent flags all entities after a rename](bugs/a-null-parent-after-a-rename-flags-all-entities.md)
@@ -698,6 +700,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A schema change left an erased key in checkpoints](bugs/a-schema-change-leaves-an-erased-key.md)
 - [A schema comes from the wrong context, or its deleted reference stalls a stream](bugs/a-schema-comes-from-the-wrong-context.md)
 - [A schema file without a version puts back an old rule](bugs/a-file-without-a-version-puts-back-an-old-rule.md)
+- [A sealed switch advised a repair of gaps that the old cluster never had](bugs/a-switch-blames-the-old-cluster-for-later-marks.md)
 - [A search for deleted records holds a small stream up for 30 s](bugs/a-search-waits-for-deleted-records.md)
 - [A second crash within 41 seconds marks shards](bugs/a-second-crash-marks-shards.md)
 - [A second promotion of one standby mixes two histories](bugs/a-second-promotion-mixes-two-histories.md)
@@ -787,6 +790,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a new entity type, a retry gets `saved` or `too_late`](bugs/a-retry-is-saved-again-after-a-new-type.md)
 - [After a power cut, checks without an event were trusted until the shard was marked](bugs/answers-are-trusted-between-a-power-cut-and-its-mark.md)
 - [After a recovery, a client saves values in the wrong objects](bugs/a-recovery-reuses-a-version-of-the-schema.md)
+- [After a recovery, secondaries flag every answer until a check saves after](bugs/a-recovery-leaves-secondaries-flagging.md)
 - [After a restart, a record of an unknown schema holds a stream up for minutes](bugs/a-search-asks-again-for-every-missing-schema.md)
 - [After a restore, a gateway stranded some callers](bugs/gateway-strands-callers.md)
 - [After a restore, a repeated erasure lets events that were stamped ahead come back](bugs/a-repeated-erasure-revives-events-stamped-ahead.md)
@@ -906,6 +910,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Declaring an object filled skips the marks of other shards](bugs/declaring-an-object-filled-skips-other-shards-marks.md)
 - [Deposits that wait for 9 minutes are dropped unmarked](bugs/old-deposits-are-dropped-unmarked.md)
 - [DuckDB rounded the fractions of a replay's CSV](bugs/a-replays-csv-hides-its-fractions.md)
+- [During an upgrade, one outgrown node stops all events for ever](bugs/an-outgrown-node-stops-a-mixed-cluster.md)
 - [Each derived field copies a long string, four times for each check](bugs/long-string-multiplies-in-derived-fields.md)
 - [Each import archives the whole catalog](bugs/each-import-archives-the-whole-catalog.md)
 - [Erasing a mistyped key said "erased"](bugs/erasing-a-mistyped-key-says-erased.md)
@@ -987,6 +992,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Only a check takes an overlong string](bugs/only-a-check-takes-a-long-string.md)
 - [Only a counter beside a marked object inherits a dead letter](bugs/a-fill-inherits-only-a-counters-siblings.md)
 - [Ordinary events with `op`, `source` and `before` were refused as change records](bugs/audit-events-are-taken-for-change-records.md)
+- [Outgrown nodes that a majority needs never rejoin](bugs/outgrown-nodes-never-rejoin.md)
 - [Overlapping erasures of one key drop later events from other entities](bugs/overlapping-erasures-drop-later-events.md)
 - [Parquet files that are joined lose rows](bugs/joined-parquet-files-lose-rows.md)
 - [Parquet text of fixed length is refused as bytes](bugs/parquet-text-of-fixed-length-is-refused.md)
