@@ -263,7 +263,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
-- [A change of the schema during an upgrade flags shards for 40 s](bugs/a-schema-change-during-an-upgrade-flags-shards.md)
 - [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
 - [A corrected record is refused, or leaves a flag](bugs/corrections-that-leave-a-flag.md)
 - [A recovery discards acknowledged events that the archive has](bugs/a-recovery-replays-no-archive.md)
@@ -348,6 +347,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A caller with a slow clock passes every short limit](bugs/a-slow-caller-passes-every-limit.md)
 - [A catalog that was given up overruled the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
 - [A change log's markers stop a consumer](bugs/change-markers-stop-a-consumer.md)
+- [A change of the schema during an upgrade flags shards for 40 s](bugs/a-schema-change-during-an-upgrade-flags-shards.md)
 - [A change record with only its place in the log passes for an event](bugs/a-change-with-only-its-place-passes-for-an-event.md)
 - [A change record's other members reject or fill a row's NULL](bugs/an-envelopes-members-stand-in-for-a-null.md)
 - [A changed cpuset leaves a node's threads on a few of its cores](bugs/a-changed-cpuset-leaves-threads-on-few-cores.md)

@@ -1,6 +1,6 @@
 # A change of the schema during an upgrade flags shards for 40 s
 
-State: closed; the cause is in the sixth release, whose nodes can no longer join a cluster of this one
+State: fixed; the cause is in the sixth release, whose nodes can no longer join a cluster of this one
 
 **How it shows.** The schema changes shortly before a node of a680ff8b hands its shards over. Their new primaries then flag every check that saves with `may_miss_concurrent`, for up to 41 s. No answer is wrong.
 
