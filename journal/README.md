@@ -265,6 +265,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 - [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
 - [A corrected record is refused, or leaves a flag](bugs/corrections-that-leave-a-flag.md)
+- [A first try that reaches its primary twice is told `duplicate`](bugs/a-first-try-that-arrives-twice.md)
 - [A recovery discards acknowledged events that the archive has](bugs/a-recovery-replays-no-archive.md)
 - [A repair or a second fill takes a file that is slightly wrong](bugs/jobs-that-miss-a-wrong-file.md)
 - [A stream's backlog brings an erased key into a field that a check has given since](bugs/a-backlog-brings-an-erased-key-into-a-later-place.md)
