@@ -109,7 +109,7 @@ func (p *Process) Signal(t testing.TB, signal syscall.Signal) {
 func (p *Process) Stop(signal syscall.Signal) {
 	if p.running != nil {
 		_ = p.running.Process.Signal(signal) // it may have ended by itself
-		_ = <-p.ended                        // the signal is its error
+		<-p.ended                            //nolint:errcheck // the signal is its error
 		p.running = nil
 	}
 }
