@@ -19,9 +19,9 @@ The first idea was to treat nulls as unknown. The real connector showed that wro
 a default looks like one. What is left is evidence for each value: it is in the Kafka key, or Connect's schema names another default, or the database always logs whole rows, or the operator says so. A blank key is never believed by itself,
 not even in the Kafka key, since `message.key.columns` builds that from the same blank row.
 
-To remove a row whenever its key is known would be simplest. But a topic of profiles has the same key as a blocklist, and its deletes must not unblock a card. So an unknown `where` leads to a removal only if `--set` or `--carries` names the table's
-kind, and the row before is nothing but the record's key, which is then the primary key. Otherwise that one entity is flagged.
-At first any Kafka key would do. A tester keyed a table with soft deletes by `message.key.columns`, and an update of a card's inactive row removed its active one.
+To remove a row whenever its key is known would be simplest. But a topic of profiles has the same key as a blocklist, and its deletes must not unblock a card. So an unknown `where` flags that one entity.
+Two versions removed the row all the same, if `--set` or `--carries` named the table's kind. In the first, any Kafka key would do. A tester keyed a table with soft deletes by `message.key.columns`, and an update of a card's inactive row removed its active one.
+The second took a row before that was nothing but the record's key for proof of a primary key. [That was wrong too](bugs/a-change-removed-a-row-that-it-did-not-prove.md): no record tells the two kinds of key apart.
 
 ## Order
 

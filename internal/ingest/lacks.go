@@ -8,7 +8,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // A renamed field and an optional one are the same bytes, so only the user can tell them apart. This file finds the values
@@ -133,8 +132,7 @@ type fedObject struct {
 	name          string
 	keyParts      int // the first so many tests are the key's
 	hasDerivedKey bool
-	// isFed says that neither Mapping.Set nor Mapping.Carries rules the object out. isNamedByStream says that one of them meets a condition of its own.
-	isFed, isNamedByStream bool
+	isFed         bool // neither Mapping.Set nor Mapping.Carries rules the object out
 }
 
 // addNeeds lists the values and the objects that need them. It follows the slots of the fields and of the ID, and a value has
@@ -230,18 +228,7 @@ func (p *plan) findFeeding(o *fedObject, entity *schema.Entity, object *schema.O
 	}
 	o.isFed = p.Carries.MayFeed(p.schema, entity, object)
 	for n, test := range object.Where {
-		meets := func(value api.Value) bool {
-			row := make(schema.Row, len(given))
-			row[test.Field] = value
-			return object.Where[n : n+1].Matches(row)
-		}
-		isAlwaysMet := func(a schema.Allowed) bool {
-			field := a.FieldIn(p.schema)
-			return field != nil && field.ID == test.Field && !slices.ContainsFunc(a.Values, func(text string) bool { return text == "" || !meets(api.StringValue(text)) })
-		}
-		isGiven := !given[test.Field].IsAbsent()
-		o.isFed = o.isFed && (!isGiven || meets(given[test.Field]))
-		o.isNamedByStream = o.isNamedByStream || test.Op == schema.In && (isGiven || slices.ContainsFunc(p.Carries, isAlwaysMet))
+		o.isFed = o.isFed && (given[test.Field].IsAbsent() || object.Where[n:n+1].Matches(given))
 	}
 	p.feedsTables, p.feedsOthers = p.feedsTables || o.isFed && isTable(*o), p.feedsOthers || o.isFed && !isTable(*o)
 }

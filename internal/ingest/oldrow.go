@@ -72,27 +72,6 @@ func (j rowJudge) hasWholeRows() bool {
 	return slices.Contains(j.Verbatim, earlierRow) || j.envelope.isMaxwell() || j.envelope.isCanal() || slices.ContainsFunc(j.clues, logsWholeRows)
 }
 
-// hasOnlyItsKey reports whether the row before the current change is nothing but the record's key. That is then the primary key, so the
-// database has no other row with it. A key that message.key.columns has chosen may be several rows'.
-func (j rowJudge) hasOnlyItsKey() bool {
-	if j.change == Update {
-		return j.envelope.isDebezium() && !j.envelope.hasObject("before")
-	}
-	for slot := range j.markValue() {
-		if in := &j.inputs[slot]; !isBlank(in.Value) && in.stated != isDefault && j.isOfRow(j.columnOf(slot)) && !j.isInKey(slot) {
-			return false
-		}
-	}
-	names, _ := j.delivery.keyColumns()
-	for i, node := range j.walker.ignored {
-		value, t := j.walker.ignoredValues[i], j.walker.connectTypeOf(node.name)
-		if !isBlank(value) && (t == nil || value != t.defaultValue) && j.isOfRow(node.name) && !slices.Contains(names, node.key) {
-			return false
-		}
-	}
-	return true
-}
-
 // isBlank reports whether Debezium may have written a value for want of the true one.
 func isBlank(v api.Value) bool {
 	text := v.String()

@@ -51,8 +51,7 @@ type rowJudge struct {
 	row      schema.Row
 	columnOf func(slot int) string
 	headers  Headers
-	delivery *Delivery   // nil in a file
-	walker   *jsonWalker // likewise
+	delivery *Delivery // nil in a file
 }
 
 // judgeTables fills j.tables. It takes the error of the record's reading, and returns the one that holds. The record has been built,
@@ -145,6 +144,7 @@ func (j rowJudge) judgeChange(err error) error {
 	case j.counts(Delete) && (j.headers.NewKey || j.change == Delete && len(j.tables.removals) > 0): // the update of a primary key is a delete and an insert in one place
 		j.setID(j.event.ID + "/" + string(j.change))
 	}
+	j.doubtAmbiguousRemovals()
 	return err
 }
 
@@ -163,7 +163,9 @@ func (j rowJudge) doubtBlankKeys(old oldRow) bool {
 }
 
 // removeOldRows removes the row before an update or a delete from each table that had it, unless the event replaces it there.
+// The record's key doesn't show that a table had it: with message.key.columns, a row outside the `where` may share that key.
 func (j rowJudge) removeOldRows(old oldRow, isShared bool) {
+	hasUnknown := func(slots []int) bool { return slices.ContainsFunc(slots, old.unknown.has) }
 	for i := range j.objects {
 		o := &j.objects[i]
 		if !o.isFed || !isTable(*o) || !o.mayTake(old.row, old.isInDoubt) {
@@ -179,7 +181,7 @@ func (j rowJudge) removeOldRows(old oldRow, isShared bool) {
 			j.doubtObject(o, unknownOldRow, allEntities)
 		case !key.Matches(old.row):
 		case of == ownEntity && o.tests.Matches(j.row) && (j.change == Update || isShared && o.table.Deletes(j.row)):
-		case o.tests.Matches(old.row), o.isNamedByStream && j.isKeyedBy(o) && j.hasOnlyItsKey():
+		case o.tests.Matches(old.row) && !slices.ContainsFunc(o.slots, hasUnknown):
 			j.tables.removals = append(j.tables.removals, Removal{Target{o.entity, o.id}, j.keyOf(o, old.row), o, of})
 		default:
 			j.doubtObject(o, unknownOldRow, of)
@@ -203,6 +205,12 @@ func (j rowJudge) dropEvent(err error) error {
 	if _, unreadable := j.time(); unreadable != nil && len(j.tables.removals) > 0 {
 		return err
 	}
+	j.doubtAmbiguousRemovals()
+	return NoEventError{Change: j.change, isOfRows: true}
+}
+
+// doubtAmbiguousRemovals flags each table whose removal has a key with two readings.
+func (j rowJudge) doubtAmbiguousRemovals() {
 	for _, a := range j.raised {
 		for _, removal := range j.tables.removals {
 			if o := removal.object; slices.Contains(o.key, a.slot) { // another row may be meant
@@ -210,7 +218,6 @@ func (j rowJudge) dropEvent(err error) error {
 			}
 		}
 	}
-	return NoEventError{Change: j.change, isOfRows: true}
 }
 
 // checkTimeAndOrder flags the tables that the change concerns, if they may apply it out of turn.

@@ -149,7 +149,8 @@ func TestATableHasItsDatabasesRowsOrIsFlagged(t *testing.T) {
 	alone := parseSchema(t, []byte(listsSchema))
 	withCounter := parseSchema(t, []byte(listsSchema+"\n      changes: {counter: {}, where: {type: listing}, keep: 1h, bucket: 1m}"))
 	for name, form := range map[string]connector{
-		"the card is the primary key":  {isKeyedByCard: true, args: envelope + "--id-from after.card", isAlwaysSure: true},
+		"the card is the primary key":  {isKeyedByCard: true, args: envelope + "--id-from after.card"},
+		"that, and whole rows":         {isKeyedByCard: true, logsWholeRows: true, args: envelope + "--id-from after.card --verbatim __before", isAlwaysSure: true},
 		"that, and a default":          {isKeyedByCard: true, defaultList: "watch", args: envelope + "--id-from after.card"},
 		"whole rows":                   {logsWholeRows: true, args: envelope + "--id-from after.id --verbatim __before", isAlwaysSure: true},
 		"whole rows, by their place":   {logsWholeRows: true, args: envelope + "--id-from after.card,source.lsn --verbatim __before", isAlwaysSure: true},
@@ -311,5 +312,43 @@ func TestAMappingThatMergesOrMovesEventsIsRefused(t *testing.T) {
 		if _, err := decoderWith(t, shopSchema, c.args).Decode(c.record, nil); !errors.Is(err, c.want) {
 			t.Errorf("%s with %s: got %v, want %v", c.record, c.args, err, c.want)
 		}
+	}
+}
+
+func TestARemovalThatItsRecordDoesNotProveFlagsTheTable(t *testing.T) {
+	const (
+		args   = "--changes insert,update,delete --set type=listing --absent deleted --nullable list,reason --flatten after --rename source.ts_ms=time --id-from after.card,source.lsn "
+		blank  = `"op":"d","before":{"card":"c1","list":null,"reason":null},"after":null`
+		leaves = `"op":"u","before":{"card":"c1  ","list":"fraud","reason":"lost"},"after":{"card":"c1  ","list":"watch","reason":"lost"}`
+	)
+	for name, c := range map[string]struct {
+		change, key, cure string
+		cured             string // the change as it comes after the cure
+		removals          int    // after the cure
+	}{
+		"a delete whose blank meets the where": {`"op":"d","before":{"card":"c1","list":"0"},"after":null`, "c1", "--verbatim __before", `"op":"d","before":{"card":"c1","list":"0"},"after":null`, 1},
+		"a delete of a blank row":              {blank, "c1", "--verbatim __before", blank, 0},
+		"an update with no row before": {`"op":"u","before":null,"after":{"card":"c1","list":"watch","reason":"found"}`, "c1", "--verbatim __before",
+			`"op":"u","before":{"card":"c1","list":"watch","reason":"lost"},"after":{"card":"c1","list":"watch","reason":"found"}`, 0},
+		"a padded key that leaves the where": {leaves, "c1  ", "--as-exported", leaves, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			decode := func(change, cure string) *Decoder {
+				d := decoderWith(t, strings.Replace(listsSchema, "list: fraud", `list: [fraud, "0"]`, 1), args+cure)
+				record := Record{JSON: []byte(`{` + change + `,"source":{"ts_ms":1799100000000,"lsn":5}}`), Delivery: Delivery{Key: fmt.Sprintf(`{"card":%q}`, c.key)}}
+				if _, err := d.DecodeRecord(record, nil); err != nil && !errors.As(err, new(NoEventError)) {
+					t.Fatal(err)
+				}
+				return d
+			}
+			d := decode(c.change, "")
+			if lacks := d.RowLacks(); len(lacks) == 0 || !strings.Contains(lacks[0].ambiguity, c.cure) || len(d.Removals()) > c.removals {
+				t.Errorf("got the flags %+v and %d removals", lacks, len(d.Removals()))
+			}
+			d = decode(c.cured, c.cure)
+			if len(d.Lacks()) > 0 || len(d.Removals()) != c.removals {
+				t.Errorf("with %s, got the flags %+v and %d removals", c.cure, d.Lacks(), len(d.Removals()))
+			}
+		})
 	}
 }

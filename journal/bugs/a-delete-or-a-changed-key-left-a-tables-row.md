@@ -19,7 +19,7 @@ State: fixed
 
 **Cost.** An update that shows neither its old row nor a Kafka key with the table's key now refuses a new stream, and flags an established one. An import, a fill and a top-up refuse a change that removes a row.
 
-**Tests.** `TestATableHasItsDatabasesRowsOrIsFlagged` compares twelve configurations with a plain model. Also `TestWhatATableNeedsOfARecord`, `TestAFileCannotLeaveARowThatItsDatabaseHasRemoved`,
+**Tests.** `TestATableHasItsDatabasesRowsOrIsFlagged` compares thirteen configurations with a plain model. Also `TestWhatATableNeedsOfARecord`, `TestAFileCannotLeaveARowThatItsDatabaseHasRemoved`,
 `TestEachFormOfATombstoneDeletesARowThatMayReturnInItsBatch`, and `TestRealDatabaseIsFollowedByTheManualsRecipes`.
 
 **What remains.** A `TRUNCATE` for which the connector sends nothing. An update of the key, if `message.key.columns` names that and the replica identity doesn't. Without a schema, a key column whose default is a constant other than 0 is believed in a delete.
