@@ -351,6 +351,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A change of the schema during an upgrade flags shards for 40 s](bugs/a-schema-change-during-an-upgrade-flags-shards.md)
 - [A change record with only its place in the log passes for an event](bugs/a-change-with-only-its-place-passes-for-an-event.md)
 - [A change record's other members reject or fill a row's NULL](bugs/an-envelopes-members-stand-in-for-a-null.md)
+- [A change removed a row that its record didn't prove](bugs/a-change-removed-a-row-that-it-did-not-prove.md)
 - [A changed cpuset leaves a node's threads on a few of its cores](bugs/a-changed-cpuset-leaves-threads-on-few-cores.md)
 - [A changed key counts twice if its place in the log has a short name](bugs/a-short-name-of-a-place-in-the-log-is-missed.md)
 - [A changed primary key counts twice in a file, with transaction metadata or a `source` that is text](bugs/a-change-of-a-key-hides-its-place.md)
