@@ -255,6 +255,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Checking the seventh release against the earlier ones](checking-the-seventh-release.md) | Do a rolling upgrade, all six releases' data and the reproductions of earlier bugs hold? |
 | [Power cuts on real machines](power-cuts.md) | Does version 7 keep every saved event when one, two or all machines lose their unsynced writes? |
 | [What the eighth release's fixes cost](what-the-eighth-releases-fixes-cost.md) | Does a healthy check take more CPU or packets than in the seventh release? |
+| [Checking debts from outside](checking-debts-from-outside.md) | What did an independent record of calls under faults show of the eighth release's live path? |
 
 ## Bugs
 

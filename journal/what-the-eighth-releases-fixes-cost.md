@@ -21,3 +21,9 @@ No call failed, and none of about 390,000 judged answers a run was wrong. The lo
 The host disturbed the first run. In the other two pairs the new p99.9 is 1 and 2.3 ms higher, which two pairs can't tell from chance.
 
 **Not measured:** the three changes one by one, an overload, where refused updates become debts, a check with shadow values, zones, and the capacity.
+
+## A replay
+
+Commit d18f75ea and 1bcdac62 each replayed 4 million payments of 200,000 skewed accounts four times, in turn, to Parquet. All outputs were the same, byte for byte.
+The host stole much time in one run of each, which then took over 20 s. In the others a replay took 7.8 to 10.0 s and 124 to 132 s of user CPU before, and 8.5 to 9.5 s and 131 to 142 s after.
+So it may be up to a tenth dearer. The empty entries that make a replay forget IDs explain about 2%, and the rest isn't traced. With 2,000 payments both took 0.09 s.
