@@ -26,11 +26,6 @@ const (
 	MaxSetsOfLists = 4
 )
 
-// HasLists reports whether any field is a List.
-func (s *Schema) HasLists() bool {
-	return slices.ContainsFunc(s.Fields, func(f Field) bool { return f.Type == List })
-}
-
 // SetsOfLists counts the entity's sets that take a list.
 func (e *Entity) SetsOfLists() (count int) {
 	for i := range e.Objects {

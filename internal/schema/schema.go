@@ -244,11 +244,6 @@ func (s *Schema) AllFields() []Field {
 	return all
 }
 
-// HasTimeFields reports whether any sent or derived field is a Time.
-func (s *Schema) HasTimeFields() bool {
-	return slices.ContainsFunc(s.AllFields(), func(f Field) bool { return f.Type == Time })
-}
-
 // Entity returns the entity type with this name, or nil.
 func (s *Schema) Entity(name string) *Entity {
 	for i := range s.Entities {
