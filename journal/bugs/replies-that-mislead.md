@@ -6,7 +6,6 @@ State: open
 
 | How it shows | Cause | Test |
 | --- | --- | --- |
-| An overloaded check with an event gets HTTP 503, which proxies repeat. The manual says 429. | `checkStatus` excepts only `hot_key`. | `TestKnownAnOverloadedCheckWithAnEventGets503` |
 | A Go client's revoked token gets `forbidden`, and not `unauthenticated`. | A node has one refusal for a missing right and for no rights. | none |
 | A load doesn't say that the newest backup lacks it. | Only the other jobs ask. | `TestKnownALoadDoesNotSayThatTheBackupLacksIt` |
 | A load warns that a derived field which its table doesn't use can't be derived. | `ForRowsOf` drops that field's sources. | none |

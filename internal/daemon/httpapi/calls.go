@@ -143,7 +143,8 @@ func denialAmong(answers []api.Answer) *api.Error {
 // message names the question.
 func checkStatus(err *api.Error, result *api.Result) int {
 	aboutQuestions := err.Code == api.CodeNotFound || err.Code == api.CodeOverflow || strings.HasPrefix(err.Message, "questions[")
-	if result == nil || result.Status.OK() || aboutQuestions || err.Code == api.CodeHotKey { // a proxy would repeat a 503
+	isOverload := err.Code == api.CodeHotKey || err.Code == api.CodeOverloaded // a proxy would repeat a 503, and add to the overload
+	if result == nil || result.Status.OK() || aboutQuestions || isOverload {
 		return wire.HTTPStatus(err.Code)
 	}
 	return statusOf(result)
