@@ -159,11 +159,13 @@ func TestADecoderDoesNotAllocate(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const record = `{"id":"e","time":"2027-01-04T22:00:00Z","data":{"amount":5,"card_id":"c","note":"x"}}`
-	var event api.Event
-	fields := make([]api.Field, 0, 8)
-	if allocations := testing.AllocsPerRun(10, func() { event, err = decoder.Decode(record, fields) }); allocations != 0 || err != nil || len(event.Fields) != 2 {
-		t.Errorf("%v allocations for %+v, error %v", allocations, event, err)
+	for _, at := range []string{`"2027-01-04T22:00:00Z"`, "1799100000000"} {
+		record := `{"id":"e","time":` + at + `,"data":{"amount":5,"card_id":"c","note":"x"}}`
+		var event api.Event
+		fields := make([]api.Field, 0, 8)
+		if allocations := testing.AllocsPerRun(10, func() { event, err = decoder.Decode(record, fields) }); allocations != 0 || err != nil || len(event.Fields) != 2 {
+			t.Errorf("%v allocations for %+v, error %v", allocations, event, err)
+		}
 	}
 }
 

@@ -100,6 +100,8 @@ func (p *timeParser) parseNumber(text string, whole int64) (int64, error) {
 		if ms, ok := p.unit.toMillis(text); ok {
 			return ms, nil
 		}
+	} else if isRecent(whole) {
+		return whole, nil
 	}
 	for _, unit := range timeUnits {
 		if ms, _ := unit.toMillis(text); isNever(ms) {
@@ -108,9 +110,6 @@ func (p *timeParser) parseNumber(text string, whole int64) (int64, error) {
 	}
 	if p.unit != nil {
 		return 0, fmt.Errorf("%s is not a time since 1973 in Unix %s%s", api.Quote(text), p.unit.name, p.adviseOwnUnit(text))
-	}
-	if isRecent(whole) {
-		return whole, nil
 	}
 	for _, l := range digitLayouts {
 		if t, err := time.Parse(l.reference, text); err == nil && t.Year() >= 1973 && t.Year() < 2100 {
