@@ -17,6 +17,7 @@ each address of `2001:db8::/64` a key of its own, since `::` stands for the miss
 | Other text is null, not unknown | Logs write `-` or `unknown` for no address, and an unknown key would reject or flag those events. `require` rejects them if that is wanted. |
 | A network counts if it lies within one result | An independent tester found that all CIDR notation gave null. So a nested call, and a column of addresses with `/32`, counted nothing, with no flag. A wider network still has no one answer. |
 | `64:ff9b::/96` stays IPv6 | Translators may use any prefix, so no list of them would be whole. |
+| A decimal number is an address, within the ranges that callers have | [Senders that began to write numbers](bugs/an-address-as-a-number-counted-for-no-network.md) counted for no network. |
 | Leading zeros in IPv4 are no address | Some parsers read them as octal. |
 
 Stored keys depend on the result, and Go has tightened its parser before. So a test pins each spelling.

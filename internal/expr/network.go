@@ -1,6 +1,9 @@
 package expr
 
 import (
+	"encoding/binary"
+	"math"
+	"math/big"
 	"net/netip"
 	"strings"
 )
@@ -46,10 +49,37 @@ func parseAddress(text string) (_ netip.Addr, hostBits int) {
 	if strings.HasPrefix(text, "[") && strings.HasSuffix(text, "]") {
 		text = text[1 : len(text)-1]
 	}
+	if !strings.ContainsAny(text, ".:") {
+		return addressOfNumber(text), 0
+	}
 	address, err := netip.ParseAddr(text)
 	if err != nil {
 		withPort, _ := netip.ParseAddrPort(text)
 		address = withPort.Addr()
 	}
 	return address.Unmap(), 0
+}
+
+// addressOfNumber reads an address as INET_ATON writes it, also from a signed column, and an IPv6 address as one number likewise.
+// It takes only the ranges that callers have, since a log writes 0, 1 or -1 for no address.
+func addressOfNumber(text string) netip.Addr {
+	const mostDigits = 39 // of 128 bits
+	if len(text) > mostDigits {
+		return netip.Addr{}
+	}
+	var bytes [16]byte
+	number, isNumber := new(big.Int).SetString(text, 10)
+	switch {
+	case !isNumber || number.String() != text || number.BitLen() > 128:
+	case number.IsInt64() && number.Int64() >= math.MinInt32 && number.Int64() <= math.MaxUint32:
+		if binary.BigEndian.PutUint32(bytes[:], uint32(number.Int64())); bytes[0] >= 1 && bytes[0] < 224 {
+			return netip.AddrFrom4([4]byte(bytes[:]))
+		}
+	case number.Sign() > 0:
+		address := netip.AddrFrom16([16]byte(number.FillBytes(bytes[:])))
+		if isGlobal := bytes[0]>>5 == 1; isGlobal || address.IsPrivate() || address.Is4In6() {
+			return address.Unmap()
+		}
+	}
+	return netip.Addr{}
 }

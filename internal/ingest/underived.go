@@ -3,13 +3,14 @@ package ingest
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // ip_prefix gives null for text that is no address, which suits one odd event. If it does so for every record, the data has
-// its values in another form, such as addresses as numbers, and the objects that need the derived field would get nothing.
+// its values in another form, such as addresses in hexadecimal, and the objects that need the derived field would get nothing.
 
 // neededDerivation is a derived field that objects need, and that the mapping doesn't let be null.
 type neededDerivation struct {
@@ -37,11 +38,21 @@ func (p *plan) addDerivations() {
 	}
 }
 
+// mayBeMisread reports whether ip_prefix may have taken an address in hexadecimal for a decimal number, as it does if that has no letter.
+func (d neededDerivation) mayBeMisread(row schema.Row) bool {
+	hasEightDigits := func(id schema.FieldID) bool {
+		return len(row[id].Text()) == 8 && strings.Trim(row[id].Text(), "0123456789") == ""
+	}
+	return slices.ContainsFunc(d.sources, hasEightDigits) && strings.Contains(d.Derive, "ip_prefix")
+}
+
 func (s *survey) noteDerivations(p *plan, row schema.Row, line int) {
 	for i, d := range p.derivations {
 		switch count := &s.derivations[i]; {
 		case !row[d.ID].IsAbsent():
-			count.derived++
+			if !d.mayBeMisread(row) {
+				count.derived++
+			}
 		case !slices.ContainsFunc(d.sources, func(id schema.FieldID) bool { return row[id].IsAbsent() }):
 			if count.null++; count.example == "" {
 				count.example = onLine(line, p.schema.FieldByID(d.sources[0]).Name+" is "+api.Quote(row[d.sources[0]].String()))
@@ -61,7 +72,7 @@ func (c *derivationCount) add(batch derivationCount) {
 func (s *survey) checkDerivations(p *plan) error {
 	for i, d := range p.derivations {
 		if count := s.derivations[i]; count.null > 0 && count.derived == 0 {
-			return fmt.Errorf("%s is null in every event, since %s can't use their values (%s), so the objects that need it would get nothing. "+
+			return fmt.Errorf("%s is null in these events, since %s can't use their values (%s), so the objects that need it would get nothing. "+
 				"Write the values as live events have them, such as an address as text. If these events have no %[1]s, give %[4]s",
 				d.Name, api.Quote(d.Derive), count.example, nullableFlag([]string{d.Name}))
 		}

@@ -14,16 +14,18 @@ entities:
 
 func TestDataThatNeverGivesADerivedKeyIsRefused(t *testing.T) {
 	s := parseSchema(t, []byte(networkSchema))
-	const numbers = `{"id":"e","time":1799100000000,"card":"c","ip":3405803777}` + "\n"
-	address, none := strings.Replace(numbers, "3405803777", `"203.0.113.1"`, 1), strings.Replace(numbers, "3405803777", "null", 1)
-	loadFor(t, s, numbers+none, Mapping{}).wantRefusal(t, `line 1: ip is "3405803777"`, "--nullable subnet")
-	loadFor(t, s, address+numbers+numbers, Mapping{}).wantNote(t, "there are 2")
+	withIP := func(ip string) string { return `{"id":"e","time":1799100000000,"card":"c","ip":` + ip + "}\n" }
+	hex, address, none := withIP(`"cb007101"`), withIP(`"203.0.113.1"`), withIP("null")
+	loadFor(t, s, hex+none, Mapping{}).wantRefusal(t, `line 1: ip is "cb007101"`, "--nullable subnet")
+	loadFor(t, s, hex+withIP(`"51234567"`), Mapping{}).wantRefusal(t, "--nullable subnet")
+	loadFor(t, s, withIP("3405803777")+hex, Mapping{}).wantNote(t, "there are 1")
+	loadFor(t, s, address+hex+hex, Mapping{}).wantNote(t, "there are 2")
 
 	deliberate := parseSchema(t, []byte(strings.Replace(networkSchema, "ip_prefix(ip, 24, 64)", "ip == 'x' ? ip : null", 1)))
 	for name, o := range map[string]outcome{
-		"--nullable":        loadFor(t, s, numbers, flags(t, "--nullable", "subnet")),
+		"--nullable":        loadFor(t, s, hex, flags(t, "--nullable", "subnet")),
 		"no address":        loadFor(t, s, none, Mapping{}),
-		"a deliberate null": loadFor(t, deliberate, numbers, Mapping{}),
+		"a deliberate null": loadFor(t, deliberate, hex, Mapping{}),
 	} {
 		if o.err != nil || len(o.events) != 1 {
 			t.Errorf("with %s, got %+v", name, o)
@@ -34,7 +36,7 @@ func TestDataThatNeverGivesADerivedKeyIsRefused(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	sample.Add(Record{JSON: []byte(numbers)})
+	sample.Add(Record{JSON: []byte(hex)})
 	if err := sample.Check(); err == nil || !strings.Contains(err.Error(), "--nullable subnet") {
 		t.Errorf("a new stream gives %v", err)
 	}

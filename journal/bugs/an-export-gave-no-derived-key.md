@@ -10,6 +10,6 @@ Found by an independent tester, in release 1bcdac62.
 
 **Fix.** A file or a new stream is refused if a derived field that objects need is null in every record that has its sources, until `--nullable` names it. If only some are, a note counts them. An expression with a `null` of its own is left out, since a file of one kind of event may rightly never have a value.
 
-**What remains.** A client, or an established stream, that begins to send numbers gets nulls, as the manual says. A flag for each such event would let a shopper flag every network with one forged header.
+**Since.** `ip_prefix` [reads decimal numbers](an-address-as-a-number-counted-for-no-network.md), so the refusal is left for other forms, such as hexadecimal.
 
 **Test.** `TestDataThatNeverGivesADerivedKeyIsRefused` in `internal/ingest`.

@@ -252,20 +252,6 @@ func TestKnownARowThatMovesToAnotherPartitionCountsTwice(t *testing.T) {
 	knownbug.Expect(t, "journal/bugs/records-that-are-misread-with-no-flag.md", got.Complete && got.Value == 200, "one payment of 100 sums to 200, trusted")
 }
 
-func TestKnownAStreamThatBeginsToSendAddressesAsNumbersIsNotFlagged(t *testing.T) {
-	text := strings.Replace(cards("  network: {key: subnet, objects: {n: {counter: {}, keep: 24h, bucket: 1m}}}"), "amount: int", `amount: int, subnet: {derive: "ip_prefix(device, 24, 64)"}`, 1)
-	s := newStream(&world{cluster: newCluster(t, 1, codec.NewestRules, text)}, false, false)
-	question := api.Question{Entity: "network", Key: "203.0.113.0/24", Object: "n", Window: api.Day}
-	s.mayLose = true
-	s.appendRecord(0, jsonOf(payment{id: "text", time: s.now, card: "c1", device: "203.0.113.1"}), s.now)
-	s.catchUp()
-	s.wantOf(question, 1)
-	s.appendRecord(0, strings.Replace(jsonOf(payment{id: "number", time: s.now, card: "c1", device: "x"}), `"x"`, "3405803777", 1), s.now)
-	s.catchUp()
-	got := s.ask(question)
-	knownbug.Expect(t, "journal/bugs/records-that-are-misread-with-no-flag.md", got.Complete && got.Value == 1, "the network counts one of its two events, trusted")
-}
-
 func TestKnownARepairOfADayInTheWrongZoneIsRefused(t *testing.T) {
 	c, first := start(t, shops), noon-12*hour-5*day
 	rows := series("p", 20_000, 4*day/20_000, first+3*day-second)
