@@ -121,7 +121,7 @@ func clueKey(key string) string {
 }
 
 // envelopeKeys are the members of the connectors' envelopes that tell the kind of a change.
-var envelopeKeys = []string{"op", "isDdl", "database", "before", "after", "source", "table", "type", "data", "old", "sql", "message"}
+var envelopeKeys = []string{"op", "isDdl", "database", "before", "after", "source", "table", "type", "data", "old", "xid", "sql", "message"}
 
 // cluesIn returns the clues among the parts of a path, from some byte on. A change record may be at the top, or be any
 // object that the mapping opens, such as the payload of Kafka Connect's envelope.
@@ -249,11 +249,13 @@ func (e envelope) isDebezium() bool {
 	return e.has("op") && (hasRows && !isPlain("after") && !isPlain("before") || e.hasObject("source") && e.opChange() == marker)
 }
 
-// mayBeOrdinary reports whether an ordinary event explains the record as well: its names are respelt, or the mapping reads nothing of its row.
+// mayBeOrdinary reports whether an ordinary event explains the record as well: its names are respelt, the mapping reads nothing of its row,
+// or it has Maxwell's common names and none of its own.
 func (e envelope) mayBeOrdinary() bool {
 	data, _ := e.find("data")
-	isUnread := e.isDebezium() && !e.isReadForItsRow() || e.isMaxwell() && !data.opened
-	return e.respelt || isUnread && !e.has("__op") && !e.has("__deleted") && !e.has("iodebeziumop")
+	hasMaxwellsMarks := e.has("xid") || e.has("old") || e.text("type") == "bootstrap-insert" || e.isCanal()
+	isUnproven := e.isDebezium() && !e.isReadForItsRow() || e.isMaxwell() && (!data.opened || !hasMaxwellsMarks)
+	return e.respelt || isUnproven && !e.has("__op") && !e.has("__deleted") && !e.has("iodebeziumop")
 }
 
 // opChange gives what op means in Debezium's envelope. Ordinary events have "m" too, but no message beside it.

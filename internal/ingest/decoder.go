@@ -74,7 +74,7 @@ func (d *Decoder) decode(text string, record *Record, fields []api.Field) (event
 		return event, err
 	}
 
-	err = rowJudge{d.json.builder, &event, d.values, d.json.columnOf, record.Headers, &d.delivery}.judgeTables(err)
+	err = rowJudge{d.json.builder, &event, d.values, d.json.columnOf, record.Headers, &d.delivery, d.json}.judgeTables(err)
 	switch noEvent, isSkipped := errors.AsType[NoEventError](err); {
 	case isSkipped:
 		if d.isOnlyOfRows = true; len(d.Removals()) == 0 {

@@ -83,17 +83,13 @@ func (j rowJudge) isReadFrom(slot int, name string) bool {
 	return strings.HasSuffix("."+j.columnOf(slot), "."+name)
 }
 
-// isInKey reports whether a field is a part of the record's key, and so of the row's primary key.
+// isInKey reports whether a field is a part of the record's key. primarykey.go says what that proves.
 func (j rowJudge) isInKey(slot int) bool {
 	if j.envelope.isMaxwell() || j.envelope.isCanal() { // they send a change of it as any other update
 		return false
 	}
 	names, bare := j.delivery.keyColumns()
-	return j.isBareKey(slot, bare) || slices.ContainsFunc(names, func(name string) bool { return j.isReadFrom(slot, name) })
-}
-
-func (j rowJudge) isBareKey(slot int, bare string) bool {
-	return bare != "" && strings.TrimRight(bare, " ") == strings.TrimRight(j.inputs[slot].String(), " ")
+	return equalsBareKey(j.inputs[slot].Value, bare) || slices.ContainsFunc(names, func(name string) bool { return j.isReadFrom(slot, name) })
 }
 
 // isKeyedBy reports whether all records for one of a table's rows have the same key, and so the same partition.
@@ -108,7 +104,7 @@ func (j rowJudge) isKeyedBy(o *fedObject) bool {
 	isFree := func(name string) bool {
 		return !slices.ContainsFunc(fixed, func(slot int) bool { return j.isReadFrom(slot, name) })
 	}
-	isWholeKey := func(slot int) bool { return j.columnOf(slot) == KeyColumn || j.isBareKey(slot, bare) }
+	isWholeKey := func(slot int) bool { return j.columnOf(slot) == KeyColumn || equalsBareKey(j.inputs[slot].Value, bare) }
 	return !o.hasDerivedKey && (len(names) > 0 && !slices.ContainsFunc(names, isFree) || slices.ContainsFunc(o.key, isWholeKey))
 }
 

@@ -56,6 +56,7 @@ type jsonNode struct {
 	beside *knownCompanions
 
 	isConnectors bool // in the current record it is the connector's own, and so stands in for no column of the row
+	isNoKey      bool // some record has had another value as its bare key
 	surveyedBy   *survey
 	use          *columnUse // in that survey
 }

@@ -41,7 +41,7 @@ func (j rowJudge) readOldRow() oldRow {
 		case j.change == Update:
 			n := slices.Index(j.laterSlots[len(j.idSlots):], slot) + len(j.idSlots)
 			isListed, isChanged := j.compareWithEarlier(n, j.columnOf)
-			if !isChanged && j.isInKey(slot) { // Debezium sends a change of that as a delete and an insert
+			if !isChanged && (isListed && j.isInKey(slot) || j.provesKept(slot)) { // Debezium sends a change of that as a delete and an insert
 				continue
 			}
 			if !isListed || j.unavailable.has(slot) {

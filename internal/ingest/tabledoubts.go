@@ -20,7 +20,7 @@ var tableDoubts = map[ambiguityKind]struct{ name, explanation string }{
 	keptRow:    {"delete of a row", "a change removes a table's row, which only a consumer does, and only for a record that it saves. Load a snapshot with --replace" + unlessEvents},
 	lateChange: {"late change", "a change of a row is too late or too early. Load a snapshot with --replace" + unlessEvents},
 	unknownOldRow: {"row before", "an update or a delete doesn't show which row it has replaced, so a table may keep that row. " +
-		"If the table's where tests no column of the row, make its key the primary key. Or have the connector send the row before, in its envelope and with REPLICA IDENTITY FULL, and give --verbatim " + earlierRow +
+		"If the table's where tests no column of the row, make its key the primary key; if it is that already, and the record's key too, give --verbatim " + KeyColumn + ". Or have the connector send the row before, in its envelope and with REPLICA IDENTITY FULL, and give --verbatim " + earlierRow +
 		" to say that its zeros and defaults are true values. If the topic isn't that table's, give --carries. Then load a snapshot with --replace" + unlessEvents},
 	emptiedTable: {"truncate", "the database has emptied or dropped a table, and its record names no rows. Load a snapshot with --replace" + unlessEvents},
 	timeOfRow: {"time of a change", "the time isn't the one that the database's log gives the change, so a table may keep an older row: a delete has its row's old time, " +

@@ -51,7 +51,8 @@ type rowJudge struct {
 	row      schema.Row
 	columnOf func(slot int) string
 	headers  Headers
-	delivery *Delivery // nil in a file
+	delivery *Delivery   // nil in a file
+	walker   *jsonWalker // likewise
 }
 
 // judgeTables fills j.tables. It takes the error of the record's reading, and returns the one that holds. The record has been built,
@@ -115,6 +116,7 @@ func (j rowJudge) judgeOrdinary(err error) {
 
 // judgeChange is for a change that counts.
 func (j rowJudge) judgeChange(err error) error {
+	j.ruleOutKeyColumns()
 	var old oldRow
 	if j.change == Delete || j.change == Update && !j.headers.NewKey { // the delete before it has removed the row of an old primary key
 		old = j.readOldRow()
@@ -180,6 +182,8 @@ func (j rowJudge) removeOldRows(old oldRow, isShared bool) {
 		case !hasKey:
 			j.doubtObject(o, unknownOldRow, allEntities)
 		case !key.Matches(old.row):
+		case j.mayBeAnotherRow(o, old):
+			j.doubtObject(o, unknownOldRow, of)
 		case of == ownEntity && o.tests.Matches(j.row) && (j.change == Update || isShared && o.table.Deletes(j.row)):
 		case o.tests.Matches(old.row) && !slices.ContainsFunc(o.slots, hasUnknown):
 			j.tables.removals = append(j.tables.removals, Removal{Target{o.entity, o.id}, j.keyOf(o, old.row), o, of})

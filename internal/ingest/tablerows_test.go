@@ -232,7 +232,7 @@ func TestWhatATableNeedsOfARecord(t *testing.T) {
 		{insert, logTime, Delivery{Partition: 2, Key: `{"card":"c1","list":"fraud"}`}, "", false},
 		{insert, logTime, Delivery{Partition: 2, Key: `"Struct{card=c1}"`}, "", false},
 		{insert, logTime, Delivery{Partition: 2, Key: `"Struct{card=c1,id=1}"`}, "partition", true},
-		{`{"op":"u","before":null,"after":` + row + `,` + source + `}`, logTime, Delivery{Key: `"Struct{card=c1}"`}, "", false},
+		{`{"op":"u","before":null,"after":` + row + `,` + source + `}`, logTime + "--verbatim kafka:key", Delivery{Key: `"Struct{card=c1}"`}, "", false},
 		// The card may have another row, which is on the list.
 		{`{"op":"d","before":` + unlisted + `,"after":null,` + source + `}`, logTime, Delivery{Key: byCard}, "row before", true},
 		{`{"op":"d","before":` + unlisted + `,"after":null,` + source + `}`, logTime + "--id-from after.card", Delivery{Key: byCard}, "row before", true},

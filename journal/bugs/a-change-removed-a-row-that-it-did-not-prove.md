@@ -19,4 +19,4 @@ In the third case the removal went to the padded key, and only a record that gav
 
 **Tests.** `TestARemovalThatItsRecordDoesNotProveFlagsTheTable`. In `TestATableHasItsDatabasesRowsOrIsFlagged`, the form with only a primary key may now flag, and a new one with that key and whole rows may not.
 
-**What remains.** Without a schema, a delete's value that is its column's default, and isn't blank, is believed.
+**What remains.** Without a schema, a delete's value that is its column's default, and isn't blank, is believed, unless [the record shows that its key may have other rows](a-records-key-passed-for-the-primary-key.md).

@@ -13,4 +13,4 @@ a record that would be skipped stops the consumer until `--changes` says what co
 
 **Test.** `TestAChangeRecordMeansTheSameInAFileAndAStream`.
 
-**What remains.** An ordinary event with `database`, `table`, `type: "update"` and a `data` that the mapping reads has the very form of Maxwell's, and is skipped.
+**Sibling.** [An ordinary event in Maxwell's form](an-event-was-skipped-as-maxwells-update.md).

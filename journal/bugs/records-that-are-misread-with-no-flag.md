@@ -5,8 +5,6 @@ State: open
 | How it shows | Found by | Cause | Test |
 | --- | --- | --- | --- |
 | An update moves a row to another partition of its table, and that column is in the ID. The payment counts twice. | an independent tester, with a real connector | Debezium sends a plain delete and an insert. The consumer pairs them only within one partition of the topic. | `TestKnownARowThatMovesToAnotherPartitionCountsTwice` |
-| A running stream, or a client, begins to send addresses as numbers. Their networks count nothing. | an independent tester, who showed it for files | A derived field that can't read its source is null. Only a file and a new stream are refused for that. | `TestKnownAStreamThatBeginsToSendAddressesAsNumbersIsNotFlagged` |
-| An update with no row before it changes a table's key to the very value of the record's bare Kafka key, such as its `id`. The old row stays. | an independent tester | A bare key has no name, so `isBareKey` takes any column with its value for the primary key. | `TestKnownAnUpdateToTheValueOfItsBareKeyLeavesTheOldRow` |
 | An alert lacks a table's row that has expired between its event and its check. | the author of the alerts' fixes, by reading | A table has no window that could be moved back to the event. | none |
 
 **Fix.** None has been tried beyond the cases that are named as handled.
