@@ -81,6 +81,8 @@ type channelHistory struct {
 	trialAt     flow.Instant
 	trialGap    time.Duration
 	passedTrial bool
+	// declinedTicket says that the node has declined to open a channel with the present ticket.
+	declinedTicket bool
 	// hadChannel says that one has opened. The node has left datagrams unanswered since missedSince, unless that is zero, and aliveAt
 	// is the last moment at which other evidence shows it alive.
 	hadChannel           bool
@@ -97,6 +99,7 @@ func (c *Client) SetTicket(ticket datagram.Ticket, wall time.Time) {
 	if s.byID == nil {
 		s.byID = map[datagram.ID]*Conn{}
 	}
+	c.forgetDeclinedTickets()
 }
 
 func (c *Client) wallMs() int64 {
@@ -330,8 +333,7 @@ func (c *Client) receiveDatagram(packet []byte) {
 	case datagram.Forgotten:
 		c.dialInstead(conn)
 	case datagram.Declined:
-		c.endChannel(conn, "asks for a connection in place of datagrams")
-		c.avoidChannels(n)
+		c.noteDeclined(conn)
 	case datagram.Ahead:
 		n.frozenUntil = c.now + frozenFor
 		if conn == n.trial {

@@ -144,6 +144,25 @@ func (c *Client) avoidChannels(n *node) {
 	n.tcpUntil, n.trialAt, n.passedTrial = c.now+maxTrialGap, c.now+maxTrialGap, false
 }
 
+// noteDeclined ends a channel whose node asks for TCP. If the channel has not opened, the cause may be its ticket, as after a promotion.
+func (c *Client) noteDeclined(conn *Conn) {
+	n, wasOpen, hadOldTicket := conn.node, conn.connected, conn.channel.startedAt < c.channels.ticketAt
+	c.endChannel(conn, "asks for a connection in place of datagrams")
+	if wasOpen || !hadOldTicket {
+		c.avoidChannels(n)
+		n.declinedTicket = !wasOpen
+	}
+}
+
+// forgetDeclinedTickets has the next trials show a new ticket to the nodes that declined the last.
+func (c *Client) forgetDeclinedTickets() {
+	for _, n := range c.nodes {
+		if n.declinedTicket {
+			n.declinedTicket, n.trialAt = false, 0
+		}
+	}
+}
+
 func (s *channels) seemBlocked() bool { return s.failed && !s.worked }
 
 func (c *Client) hasTicket() bool {

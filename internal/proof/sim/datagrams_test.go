@@ -112,6 +112,18 @@ func TestAFleetsClientSoonUsesTCPOnceAllDatagramsAreDropped(t *testing.T) {
 	})
 }
 
+// A promoted cluster declines the ticket of the one that it has replaced.
+func TestANewTicketBringsDatagramsBackToNodesThatDeclinedTheLast(t *testing.T) {
+	tell(t, withDatagrams, func(s *story) {
+		l := s.callers.add(client.Config{})
+		l.core.SetTicket(ticketIssuer.Issue(datagram.Holder{}, s.trueMs()-2*datagram.TicketLifetime.Milliseconds()), time.UnixMilli(s.trueMs()))
+		s.expect(!s.checksInDatagrams(l), "a node has taken the old ticket")
+		l.useDatagrams()
+		s.run(3 * time.Second)
+		s.expect(s.checksInDatagrams(l), "a check used TCP")
+	})
+}
+
 func TestAFleetsClientIsSoonBackOnItsChannelsAfterACut(t *testing.T) {
 	tellOfFleetWithDatagrams(t, func(s *story) {
 		w, l := s.busyFleetClient()
