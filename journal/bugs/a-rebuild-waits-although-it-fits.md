@@ -18,4 +18,4 @@ The fullest node was weighed as the measure, on paper. One crowded disk would th
 
 **Test.** `TestAWaitingRebuildBeginsOnceItFits`, `TestTheNodeThatAWaitingRebuildAsksForIsEnough` and `TestARebuildDoesNotWaitForAnotherZoneThatIsCrowded` in `internal/cluster/placement`.
 
-**What is left.** While a rebuild waits, no other copy of its shards moves, so a drain waits too, and prints the status's note after 20 seconds.
+A drain [waited for such a rebuild too](a-waiting-rebuild-stops-a-drain.md).

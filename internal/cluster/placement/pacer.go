@@ -85,6 +85,8 @@ func (p *pacer) next(id shardmap.ShardID, s shardmap.Shard) []shardmap.NodeID {
 	}
 	if lost := slices.IndexFunc(leaving, p.lost); lost >= 0 {
 		leaving = leaving[lost : lost+1]
+	} else if draining := slices.IndexFunc(leaving, p.isDraining); draining >= 0 && p.awaitsOnlyRoom(s, target) {
+		leaving = leaving[draining : draining+1]
 	} else if !p.allUp(s.Want) {
 		return s.Want // a group that is a copy short can't spare the effort
 	}
@@ -105,6 +107,17 @@ func (p *pacer) next(id shardmap.ShardID, s shardmap.Shard) []shardmap.NodeID {
 		return want
 	}
 	return s.Want
+}
+
+// awaitsOnlyRoom reports whether a group is a copy short, and will stay so since the rebuild waits for room. A drain can't wait for that.
+func (p *pacer) awaitsOnlyRoom(s shardmap.Shard, target []shardmap.NodeID) bool {
+	down := slices.DeleteFunc(slices.Clone(s.Want), p.isUp)
+	return len(down) == 1 && p.lost(down[0]) && slices.Contains(target, down[0])
+}
+
+func (p *pacer) isDraining(id shardmap.NodeID) bool {
+	n, _ := p.m.Node(id)
+	return n.State == shardmap.Draining
 }
 
 // move brings in one arriving node, in place of the leaving node that it has most in common with.

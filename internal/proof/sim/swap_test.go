@@ -49,6 +49,22 @@ func TestAShardOutlivesAnotherVoterDuringAMove(t *testing.T) {
 	}
 }
 
+// A drain moves a copy of a shard whose rebuild waits for room.
+func TestACopyMovesBesideADeadVoter(t *testing.T) {
+	for leaving, want := range map[nodeID][]nodeID{1: {4, 2, 3}, 2: {1, 4, 3}} {
+		tell(t, spareNodes, func(s *story) {
+			s.probes.start(5 * time.Millisecond)
+			s.n3.kill()
+			s.run(time.Second)
+			s.planner.want(0, want...)
+			s.until("the end of the move", func() bool { return s.votes(s.node(4), 4) && !s.votes(s.node(4), leaving) })
+			s.run(time.Second)
+			s.node(leaving).kill()
+			s.expectService()
+		})
+	}
+}
+
 // holdSwap has n4 share the vote of n1, and keeps it so: n1 hands over to no node that says it is behind.
 func (s *story) holdSwap() {
 	s.watch(func(f *replicaset.Frame) {
