@@ -83,9 +83,10 @@ The price is that a sealed region which loses the standby and the archive togeth
 
 ## What remains
 
-- If a promotion and a release write at the same moment, both give up. `promote --old-region-is-off` then opens the standby with the usual gap.
-  That happened in 1 of 24 races that a tester ran beside a writer, half of them with a killed promotion. The release won 14 and the promotion 9, and no short answer was complete.
+- If a promotion and a release write at the same moment, both give up. They now [take turns](bugs/a-release-and-a-promotion-both-give-up.md), so that needs a slow archive too. `promote --old-region-is-off` then opens the standby with the usual gap.
+  Before that, it happened in 1 of 24 races that a tester ran beside a writer, half of them with a killed promotion. The release won 14 and the promotion 9, and no short answer was complete.
 - `lately recover` can lose [every trace of a seal](bugs/a-release-misses-a-seal-that-the-catalog-lost.md). Without the archive, a release then takes the operator's word alone, as in a region that was never sealed.
 - If seals are logged and don't reach the standby, as when it reads a stale copy of the archive, calls fail for the whole lease, where they failed for 5 seconds.
+  The promotion could ask for a late seal when its copy lags. But seals that are merely late would then miss the lease's end, and a switch without a gap would become one with a gap. So we didn't build that.
 - A second standby no longer keeps a sealed switch's gap open. It can be promoted only on a false word, and then reports its period as it would after a vouch.
 - The flag for unnamed attempts covers the whole shard, though the primary may have had a filter of their keys.
