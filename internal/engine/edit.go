@@ -60,7 +60,7 @@ func (st *recordState) editObject(key []byte, o *object, edit func(record *block
 }
 
 // replaceItems builds a sequence anew. It frees the old tree at once, since an erasure of many keys rebuilds one sequence
-// for each of them, and would fill the memory before the sweep came by.
+// many times, and would fill the memory before the sweep came by.
 func (st *recordState) replaceItems(key []byte, o *object, items []run.Item) {
 	st.editObject(key, o, func(record *block.Editor, s block.Section) {
 		st.releaseSection(o, record.Block, s)

@@ -12,7 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// This file finds and removes an erased key where other entities hold it. codec/mention.go has the terms.
+// This file finds an erased key where other entities hold it. codec/mention.go has the terms.
 
 // listMentions is listRecord for a search. It gives a part with no object for a key that has a value, and for each
 // value in each sequence or list, in order of time, one for its oldest item and its newest. Erasures and jobs of RulesV4 also get
@@ -154,65 +154,4 @@ func (o *object) cellAt(cells []byte, column int) (cell []byte, start, end int) 
 	default:
 		return cells[start:end], start, end
 	}
-}
-
-func (st *erasureState) redact(d *codec.Redaction) codec.Outcome {
-	switch {
-	case st.rules < codec.RulesV2, d.OneMoment && st.rules < codec.RulesV4, d.Doubtful && st.rules < codec.RulesV5, st.itemsIn(d.Parts) > codec.MaxRemovedItems:
-		return codec.Invalid
-	case len(d.LongKey.Fields) > 0 && st.rules < codec.RulesV6:
-		return codec.Invalid
-	case d.Version != st.schema.Version:
-		return codec.WrongSchema
-	}
-	st.disk.noteErasure()
-	fields := searchedFields(d.Field, d.LongKey)
-	for _, part := range d.Parts {
-		e := st.entityOf(part.Key)
-		o := e.object(part.Object)
-		if o != nil && st.rules >= codec.RulesV6 && e.mayHaveAsMember(o, fields) && !d.OneMoment && !d.Doubtful {
-			st.keepErasure(erasedMember{fields, part.Row, min(part.Seen-1, st.erasedUpTo)})
-		}
-		if o == nil || !e.mayHoldIn(o, fields) || !st.owns(part.Key) {
-			continue
-		}
-		v := st.viewOf(part.Key, o)
-		items := st.keptItems(&v)
-		for i, it := range items {
-			item := heldItem{e, part.Key, o, it.Cells}
-			held := item.keyIn(fields)
-			switch {
-			case held == nil || st.hasher.Sum64(held) != part.Row:
-			case st.erasureTimeOf(it) < part.Seen && (!d.OneMoment || it.Time == part.Seen-1):
-				items[i].Cells = st.withoutKey(item, fields)
-				if d.Doubtful {
-					st.doubtItem(part.Key, o, it.Time)
-				}
-				if o.isGrouped() {
-					st.moveSplitNotes(part.Key, o, storedGroupOf(it.Cells).cell, it)
-				}
-			case o.isGrouped() && !d.OneMoment && !d.Doubtful:
-				if erased, found := st.splitOffErased(part.Key, o, &items[i], erasedMember{fields, part.Row, part.Seen - 1}); found && items[i].Cells == nil {
-					items[i] = erased
-				} else if found {
-					items = append(items, erased)
-				}
-			}
-		}
-		st.replaceItems(part.Key, o, items) // in any case, since some copies may hold the value in items that no longer count
-	}
-	if st.rules >= codec.RulesV4 {
-		st.noteRevision()
-	}
-	return codec.Saved
-}
-
-// doubtItem flags the answers that reach an item. answersAfter trusts the items of a doubt's last millisecond, so the doubt
-// ends one later than the item's.
-func (st *erasureState) doubtItem(key []byte, o *object, time int64) {
-	doubted := codec.Period{From: time, To: time + 2}
-	if o.isGrouped() { // the item also has the group's earlier events
-		doubted.From = min(time, o.horizon(st.stamp))
-	}
-	st.doubt(key, o, doubted)
 }

@@ -63,10 +63,12 @@ func (e *Eraser) search(ctx context.Context, r Reference, keys []string, visit v
 }
 
 func (e *Eraser) newRedactions(ctx context.Context, shard int, mentions *codec.Mentions, doubtful bool) *codec.PartBatch {
-	return e.codec.NewPartBatch(func(parts []codec.Part) error {
+	batch := e.codec.NewPartBatch(func(parts []codec.Part) error {
 		redaction := codec.Redaction{Version: e.codec.Schema().Version, Field: mentions.Field, LongKey: mentions.LongKey, Parts: parts, Doubtful: doubtful}
 		return e.submit(ctx, shard, redaction.Command())
 	})
+	batch.SharesRebuilds = e.Cluster.Map().Rules >= codec.RulesV8
+	return batch
 }
 
 func (e *Eraser) searchShard(ctx context.Context, shard int, mentions *codec.Mentions, visit func(mention) (Extent, error)) error {

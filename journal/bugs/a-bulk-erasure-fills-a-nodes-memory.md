@@ -11,6 +11,6 @@ In an earlier run of four minutes the disk had filled, with 56 GB. The ballast f
 
 **Fix.** A rebuild frees the old tree at once, which costs less than building the new one. A running snapshot first gets the leaves that it lacks. The same run now stays under 130 MiB. Only memory changes, so no rules do.
 
-**Limit.** The time still grows with the keys times the sequence's length, so such an erasure takes minutes. One rebuild for all of a sequence's keys needs a new limit on a command's work.
+Such an erasure still [took minutes](a-large-erasure-takes-minutes.md), until the eighth release.
 
 **Test.** `TestErasingManyKeysOfOneSequenceTakesLittleMemory` in `internal/tools/backfill`.

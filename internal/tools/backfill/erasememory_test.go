@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -32,5 +33,32 @@ func TestErasingManyKeysOfOneSequenceTakesLittleMemory(t *testing.T) {
 	}
 	if c.must(loaded.FinishLoad()); loaded.Digest() != digest {
 		t.Error("the snapshot differs from the shard at its beginning")
+	}
+}
+
+func TestKeysOfOneSequenceShareItsRebuilds(t *testing.T) {
+	const shops = 300
+	for rules, most := range map[codec.Rules]int{codec.RulesV7: shops, codec.RulesV8: 4} {
+		c := newCluster(t, 1, rules, mentions)
+		var payments []payment
+		var erased []string
+		for i := range shops {
+			erased = append(erased, fmt.Sprintf("gone-%03d", i))
+			payments = append(payments, payment{id: fmt.Sprint(i), time: noon, card: "c0", shop: erased[i], amount: 1})
+		}
+		c.live(append(payments, payment{id: "last", time: noon, card: "c0", shop: "stays", amount: 1})...)
+		commands := 0
+		c.onCommand = func(command []byte) {
+			if codec.KindOf(command) == codec.KindRedact {
+				commands++
+			}
+		}
+		if c.eraseEverywhere("shop", erased...); commands > most {
+			t.Errorf("under rules %d, the erasure took %d commands", rules, commands)
+		}
+		c.wantNowhere("gone-")
+		if !bytes.Contains(c.storedAfterPurge(c.copies[c.shardOf("c0")][0]), []byte("stays")) {
+			t.Errorf("under rules %d, another shop has gone too", rules)
+		}
 	}
 }

@@ -109,7 +109,7 @@ type Redaction struct {
 	Field   schema.FieldID
 	// LongKey is as in Mentions. A part's Row is then the hash of a whole key.
 	LongKey Reference
-	Parts   []Part // within MaxRemovedParts and MaxRemovedItems
+	Parts   []Part // within MaxRemovedParts and MaxRemovedItems, as PartBatch counts them
 	// OneMoment limits each part to the items of the millisecond before its Seen. It needs RulesV4.
 	OneMoment bool
 	// Doubtful says that the items may be of later events, so an object whose item loses the value is incomplete. It needs RulesV5.

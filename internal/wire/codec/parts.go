@@ -29,11 +29,19 @@ func (q Inspection) EachPart(ask func(Inspection) ([]byte, error), visit func(Pa
 	}
 }
 
+// SharesObjectWith reports whether two parts are of one object of one entity.
+func (p Part) SharesObjectWith(other Part) bool {
+	return p.Object == other.Object && slices.Equal(p.Key, other.Key)
+}
+
 // maxAdoptedEntities bounds the entities with objects on disk that one command edits. Each comes into memory whole, with up to 64 KiB.
 const maxAdoptedEntities = 32
 
 // PartBatch groups parts into commands that stay within MaxRemovedParts and MaxRemovedItems.
 type PartBatch struct {
+	// SharesRebuilds counts a sequence's items once for a run of its parts, as a redaction does under RulesV8.
+	SharesRebuilds bool
+
 	limits map[schema.ObjectID]int // of sequences, and of sets' lists, whose ID is their set's plus one
 	onDisk map[schema.EntityID]bool
 	send   func([]Part) error
@@ -63,6 +71,9 @@ func (b *PartBatch) Add(part Part) error {
 	items := b.limits[part.Object]
 	if b.onDisk[EntityOf(part.Key)] && (len(b.parts) == 0 || !slices.Equal(part.Key, b.parts[len(b.parts)-1].Key)) {
 		items = max(items, MaxRemovedItems/maxAdoptedEntities)
+	}
+	if last := len(b.parts) - 1; b.SharesRebuilds && last >= 0 && len(b.parts) < MaxRemovedParts && part.SharesObjectWith(b.parts[last]) {
+		items = 0
 	}
 	if len(b.parts) == MaxRemovedParts || b.items+items > MaxRemovedItems {
 		if err := b.Flush(); err != nil {
