@@ -136,13 +136,13 @@ groups:
   - name: lately-capacity
     rules:
       - alert: LatelyMemoryHigh
-        expr: lately_memory_used_bytes / lately_memory_budget_bytes > 0.8
-        for: 10m
+        expr: lately_memory_used_bytes / lately_memory_refuses_from_bytes > 0.9
+        for: 1m
         labels: {severity: warn}
         annotations:
-          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory budget. Add nodes, or keep less."
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of the memory at which it refuses events. Add nodes, or keep less."
       - alert: LatelyMemoryFull
-        expr: lately_memory_used_bytes / lately_memory_budget_bytes > 0.87
+        expr: lately_memory_used_bytes / lately_memory_refuses_from_bytes > 0.98
         for: 1m
         labels: {severity: page}
         annotations:

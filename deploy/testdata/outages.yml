@@ -207,3 +207,18 @@ tests:
       - expr: 'count by (alertname) (ALERTS{job="leased", alertstate="firing", severity="page"})'
         eval_time: 10m
         exp_samples: [{labels: '{alertname="LatelyRegionLeaseOverdue"}', value: 1}]
+
+  - name: a node of 64 MiB that gains 1 MiB in six minutes warns and pages before it refuses at 48 MiB
+    interval: 3m
+    input_series:
+      - {series: 'lately_memory_used_bytes{job="lately", instance="n1"}', values: 40+0.5x16}
+      - {series: 'lately_memory_refuses_from_bytes{job="lately", instance="n1"}', values: 48x16}
+      - {series: 'lately_memory_budget_bytes{job="lately", instance="n1"}', values: 64x16}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname=~"LatelyMemory.*"}', eval_time: 18m, exp_samples: []}
+      - expr: 'count by (alertname) (ALERTS{alertname=~"LatelyMemory.*", alertstate="firing"})'
+        eval_time: 24m
+        exp_samples: [{labels: '{alertname="LatelyMemoryHigh"}', value: 1}]
+      - expr: 'count by (alertname) (ALERTS{alertname="LatelyMemoryFull", alertstate="firing"})'
+        eval_time: 47m
+        exp_samples: [{labels: '{alertname="LatelyMemoryFull"}', value: 1}]

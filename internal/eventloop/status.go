@@ -35,6 +35,7 @@ func (n *Node) Status() admin.Report {
 		MemoryUsed: n.pool.Used(), MemoryBudget: n.config.MemoryBudget, LogTail: int64(from.LogTail), DiskFree: max(n.store.Space().Free, 1),
 		MemoryShort: from.Room.Memory > pressure.None, MemoryFull: from.Room.Memory == pressure.Full, DiskFull: from.Room.DiskFull,
 		DiskStalled: from.DiskStalled, ClockInDoubt: !from.ClockAgrees, Slow: from.Slow, Leaving: from.Leaving, Streams: n.streams(),
+		MemoryRefusesFrom:  from.Room.Memory.RefusesFrom(n.config.MemoryBudget),
 		Outgrown:           from.Room.IsOutgrown,
 		SlowBecause:        string(from.SlowBecause),
 		RevisedSinceBackup: n.revisedSinceBackup(),

@@ -36,17 +36,24 @@ func reserveOf(budget int64) int64 { return max(budget/reserveShare, min(minRese
 // ReserveStart returns the use at which a node with this budget begins to refuse some writes.
 func ReserveStart(budget int64) int64 { return budget - reserveOf(budget) }
 
-// Next returns the level of a node that was at l. A level is left only once there is real
+// RefusesFrom returns the use at which a node that is at l begins to refuse some writes, or below which it ends that.
+func (l Level) RefusesFrom(budget int64) int64 { return l.threshold(Moderate, budget) }
+
+// threshold returns the least use at which a node that was at l has a level. A level is left only once there is real
 // room, or else it would come and go with every slab that the sweep frees.
-func (l Level) Next(used, budget int64) Level {
+func (l Level) threshold(level Level, budget int64) int64 {
 	reserve := reserveOf(budget)
-	thresholds := [...]int64{Moderate: ReserveStart(budget), Severe: budget - reserve/2, Full: budget}
+	threshold := [...]int64{Moderate: ReserveStart(budget), Severe: budget - reserve/2, Full: budget}[level]
+	if level <= l {
+		threshold -= min(PackingGain, reserve/2)
+	}
+	return threshold
+}
+
+// Next returns the level of a node that was at l.
+func (l Level) Next(used, budget int64) Level {
 	for level := Full; level > None; level-- {
-		threshold := thresholds[level]
-		if level <= l {
-			threshold -= min(PackingGain, reserve/2)
-		}
-		if used >= threshold {
+		if used >= l.threshold(level, budget) {
 			return level
 		}
 	}

@@ -22,7 +22,9 @@ type Vitals struct {
 
 	MemoryUsed   int64 `json:"memory_used"`
 	MemoryBudget int64 `json:"memory_budget"`
-	LogTail      int64 `json:"log_tail"`
+	// MemoryRefusesFrom is the use from which the node refuses some writes. Releases before the eighth leave it out.
+	MemoryRefusesFrom int64 `json:"memory_refuses_from,omitempty"`
+	LogTail           int64 `json:"log_tail"`
 	// DiskFree is at least 1.
 	DiskFree int64 `json:"disk_free,omitempty"`
 

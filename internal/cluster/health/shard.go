@@ -56,7 +56,7 @@ func (g *group) judge() (admin.Condition, string) {
 		}
 		return admin.Degraded, strings.Join(causes, "; ")
 	case len(short) > 0 && g.id != shardmap.Catalog:
-		return admin.Degraded, "imports are refused, and new entities may be: " + g.clause(short, "is near its memory budget", "are near their memory budgets")[0]
+		return admin.Degraded, "imports are refused, and so may be the events of new entities and of flooded ones: " + g.clause(short, "is near its memory budget", "are near their memory budgets")[0]
 	case g.Moving():
 		return admin.Moving, "a copy is moving to another node"
 	case len(g.working()) < g.copiesNeeded():

@@ -107,3 +107,12 @@ func TestAMemoryBarWarnsOnceItsNodeIsShort(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallNodesMemoryBarWarnsBeforeItRefuses(t *testing.T) {
+	b, _ := visit(t)
+	b.alterStatus(`status.nodes.forEach(n => { n.memory_used = 45 << 20; n.memory_budget = 64 << 20; n.memory_refuses_from &&= 48 << 20 })`)
+	b.await("#nodes", "of 64")
+	if hue := b.hueOf("#nodes tr:nth-child(1) meter"); math.Abs(hue-45) > 20 {
+		t.Errorf("the bar has the hue %.0f, want amber", hue)
+	}
+}

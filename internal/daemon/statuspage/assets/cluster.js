@@ -128,12 +128,13 @@ function showNodes(nodes) {
   ))));
 }
 
-// A meter whose optimum lies below low is green up to low, amber up to high, and red beyond. A node is short of memory before
-// its data alone fills its budget, so the node's own word moves those limits down, to just above the optimum.
+// A meter whose optimum lies below low is green up to low, amber up to high, and red beyond. It turns amber when LatelyMemoryHigh would
+// warn. The node's own word moves the limits down, to just above the optimum.
 function memoryBar(n) {
-  const atOnce = 1e-9;
-  const low = n.memory_short || n.memory_full ? atOnce : 0.8, high = n.memory_full ? atOnce : 1;
-  return el('meter', {value: n.memory_used / n.memory_budget || 0, optimum: 0, low, high});
+  const atOnce = 1e-9, refusesFrom = n.memory_refuses_from ?? n.memory_budget * 7 / 8;
+  const low = n.memory_short || n.memory_full ? atOnce : 0.9 * refusesFrom / n.memory_budget || 0, high = n.memory_full ? atOnce : 1;
+  const title = `Some events are refused from ${bytes(refusesFrom)}`;
+  return el('meter', {value: n.memory_used / n.memory_budget || 0, optimum: 0, low, high, title});
 }
 
 // nodeRow gives each cell its column's heading, which a narrow screen shows beside it.
