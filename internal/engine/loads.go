@@ -141,13 +141,35 @@ func (st *store) fillTable(o *object, since int64) {
 	}
 }
 
+// tableWithRun returns nil unless some table's last load has that Run.
+func (st *recordState) tableWithRun(run uint64) *object {
+	i := slices.IndexFunc(st.objects, func(o *object) bool { return st.history(o).loads != nil && st.loadsOf(o).Last.Run == run })
+	if i < 0 {
+		return nil
+	}
+	return st.objects[i]
+}
+
+// LoadsWithRun returns the loads of the table whose last load has that Run, or none.
+func (s *Shard) LoadsWithRun(run uint64) codec.Loads {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if !s.serving() {
+		return noLoads
+	}
+	if table := s.store.tableWithRun(run); table != nil {
+		return *s.store.loadsOf(table)
+	}
+	return noLoads
+}
+
 // openRows is openImport for a load's rows.
 func (b *batchState) openRows(st *store) codec.Outcome {
-	i := slices.IndexFunc(st.objects, func(o *object) bool { return st.history(o).loads != nil && st.loadsOf(o).Last.Run == b.chunk.Job })
-	if i < 0 {
+	table := st.tableWithRun(b.chunk.Job)
+	if table == nil {
 		return codec.Overtaken
 	}
-	b.table = st.objects[i]
+	b.table = table
 	loads := st.loadsOf(b.table)
 	switch {
 	case !loads.Unfinished:

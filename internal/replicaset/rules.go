@@ -49,7 +49,7 @@ func (h *Host) logRules(g *group) {
 	}
 }
 
-// RefusalOf is Writes for one command, which may need rules or a schema that the shard lacks, or memory that is kept for live events.
+// RefusalOf is Writes for one command, which may need rules or a schema that the shard lacks, or memory that a restore lacks.
 func (v *View) RefusalOf(command []byte) Refusal {
 	if v.Writes != NotPrimary && (codec.RulesOfCommand(command) > v.Rules || v.Rules < codec.RulesV6 && codec.OmitsObjects(command)) {
 		return OldRules
@@ -63,9 +63,6 @@ func (v *View) RefusalOf(command []byte) Refusal {
 	// The shard would not apply it, and a check must not call it pending.
 	if v.Writes == Accepted && version != 0 && version < v.OldestSchema {
 		return NewSchema
-	}
-	if v.Writes == Accepted && v.Memory > pressure.None && codec.KindOf(command) == codec.KindImport {
-		return MemoryShort
 	}
 	if v.Writes == Restoring && v.Memory == pressure.Full && codec.RestoresData(command) {
 		return RestoreTooLarge

@@ -114,7 +114,7 @@ func (s *Server) admit(op *operation, command []byte, answer *heldAnswer) *wire.
 	if kind.HasUpdates() && s.readPath.IsHeldForHistory() {
 		return new(s.RefusalReply(op.Shard, replicaset.HistoryInDoubt))
 	}
-	if awaitsMerges(view, kind) {
+	if awaitsMerges(view, kind) || s.lacksMemoryForImport(view, command) {
 		return new(s.RefusalReply(op.Shard, replicaset.MemoryShort))
 	}
 	weight, lag := s.readPath.Load(op.Shard)
