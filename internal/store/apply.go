@@ -42,6 +42,18 @@ type Task struct {
 	adopted bool
 }
 
+// HasImport reports whether an entry has a chunk of an import.
+func (t *Task) HasImport() bool {
+	for i := range t.Entries {
+		for command := range codec.Commands(t.Entries[i].Data) {
+			if codec.KindOf(command) == codec.KindImport {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Work is about how much work the task is, in bytes of an ordinary shard.
 func (t *Task) Work() (n int) {
 	for i := range t.Entries {
@@ -199,7 +211,7 @@ func (a *Applier) finish(t *Task, jobs []engine.Job, oneByOne bool) []engine.Job
 		}
 		switch {
 		case m.Shard != nil:
-			m.recent.Review(&jobs[0])
+			m.recent.Review(&jobs[0], t.Tokens[i] != nil)
 			if jobs[0].MayErase && t.ErasedAt == 0 {
 				t.ErasedAt = e.Stamp
 				m.files.purges.erasedAt.CompareAndSwap(0, e.Stamp)

@@ -76,6 +76,25 @@ func TestASearchComparesFewClaims(t *testing.T) {
 	}
 }
 
+func TestOnlyManySearchesBuildTheIndex(t *testing.T) {
+	set := randomClaims(arena.NewPool(), maxClaims)
+	for i := range 1000 {
+		set.contains(*set.claims.At(set.pool, maxClaims-1-i))
+	}
+	for absent := range codec.Claim(3) {
+		set.contains(absent)
+	}
+	if set.links.Len() != 0 {
+		t.Error("the searches of a failover built the index")
+	}
+	for absent := range codec.Claim(scansPerIndex) {
+		set.contains(absent)
+	}
+	if set.links.Len() != maxClaims {
+		t.Error("searches go on scanning")
+	}
+}
+
 func TestAQuietShardsClaimsPinNoMemory(t *testing.T) {
 	pool := arena.NewPool()
 	var busy, quiet []*claimSet

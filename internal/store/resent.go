@@ -61,9 +61,9 @@ func (r *RecentBatches) Known() codec.KnownClaims {
 	return codec.KnownClaims{After: r.unknownUpTo.index, ForMs: uint32(min(max(r.stamp-r.unknownUpTo.stamp, 0), math.MaxUint32))}
 }
 
-// Review notes an applied entry's batches. In one that was resent, it changes to Repeated each Duplicate that an
-// earlier try of the batch has saved, and to Unattributed each of which it can't tell.
-func (r *RecentBatches) Review(job *engine.Job) {
+// Review notes an applied entry's batches. If this copy replies to their senders, it also changes each Duplicate of a resent batch:
+// to Repeated if an earlier try of the batch has saved it, and to Unattributed if it can't tell.
+func (r *RecentBatches) Review(job *engine.Job, replies bool) {
 	now := logMoment{job.Index, job.Stamp}
 	if !r.started && job.Index > 1 { // the copy was loaded from a checkpoint
 		r.unknownUpTo, r.opened = now, now
@@ -91,7 +91,7 @@ func (r *RecentBatches) Review(job *engine.Job) {
 		if batch.Open(command) {
 			count = batch.Count
 		}
-		if batch.Salt&codec.ResentSalt != 0 && slices.Contains(outcomes[:count], codec.Duplicate) {
+		if replies && batch.Salt&codec.ResentSalt != 0 && slices.Contains(outcomes[:count], codec.Duplicate) {
 			r.attribute(batch, claims[:count], outcomes[:count])
 		}
 		r.add(claims[:count], outcomes[:count])

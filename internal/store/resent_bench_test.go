@@ -24,7 +24,7 @@ func numberedBatches(r *RecentBatches, keys string, outcome codec.Outcome) func(
 		}
 		job.Data = codec.AppendCommand(job.Data[:0], command)
 		noteClaims(&job)
-		r.Review(&job)
+		r.Review(&job, true)
 	}
 }
 

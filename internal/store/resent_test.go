@@ -74,7 +74,7 @@ func (r *reviewer) want(got, want outcomes, commands ...[]byte) {
 		job.Data = codec.AppendCommand(job.Data, command)
 	}
 	noteClaims(&job)
-	if r.Review(&job); !slices.Equal(job.Outcomes, want) {
+	if r.Review(&job, true); !slices.Equal(job.Outcomes, want) {
 		r.t.Fatalf("entry %d gave %v, want %v", r.index, job.Outcomes, want)
 	}
 }

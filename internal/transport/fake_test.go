@@ -250,7 +250,7 @@ func (f *fakeCluster) apply(s *fakeShard, command []byte) (outcomes []byte) {
 	s.index++
 	jobs := []engine.Job{{Shard: s.engine, Index: s.index, Stamp: f.now(), Data: codec.AppendCommand(nil, command)}}
 	f.applier.Apply(jobs)
-	s.recent.Review(&jobs[0])
+	s.recent.Review(&jobs[0], true)
 	for _, outcome := range jobs[0].Outcomes {
 		outcomes = append(outcomes, byte(outcome))
 	}

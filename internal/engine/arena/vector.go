@@ -30,6 +30,21 @@ func (v *Vector[T]) Append(p *Pool, value T) {
 	v.length++
 }
 
+// LastIndex returns the highest index, from a lowest one on, that has a value. It is -1 if there is none.
+func (v *Vector[T]) LastIndex(p *Pool, lowest int, value T) int {
+	for end := v.length; end > lowest; {
+		start := max((end-1)/vectorBlockLen*vectorBlockLen, lowest)
+		block := unsafe.Slice(v.At(p, start), end-start)
+		for i := len(block) - 1; i >= 0; i-- {
+			if block[i] == value {
+				return start + i
+			}
+		}
+		end = start
+	}
+	return -1
+}
+
 // PrefetchEnd starts to load the place of the next few values.
 func (v *Vector[T]) PrefetchEnd(p *Pool) {
 	if v.length%vectorBlockLen != 0 {
