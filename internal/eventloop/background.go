@@ -116,7 +116,7 @@ func (s *sweeper) isUrgent(at time.Time) bool {
 	if since := at.Sub(s.loggedAt); since >= time.Second {
 		end := n.store.End()
 		s.quiet, s.logEnd, s.loggedAt = float64(end-s.logEnd) < quietLogBytesPerSecond*since.Seconds(), end, at
-		s.quiet = s.quiet && !n.unapplied(now().Mono).Behind() // a replay writes no log either
+		s.quiet = s.quiet && n.bulkTasks.empty() && !n.tasks.backlog(now().Mono).Behind() // a replay writes no log either
 	}
 	return pressure.Moderate.Next(n.pool.Used(), n.config.MemoryBudget) > pressure.None || s.quiet && n.pool.Resident() > s.packed+s.packed/64+pressure.PackingGain
 }

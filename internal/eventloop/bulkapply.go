@@ -38,9 +38,14 @@ func (l *loop) timed(between pause.Func) pause.Func {
 	}
 }
 
-// unapplied describes all the tasks that wait, for the admission of writes. It is Awaited only if a loop is to apply such a task.
+// unapplied describes the tasks that wait, for the admission of writes. It is Awaited only if a loop is to apply such a task.
+//
+// Bulk tasks add to its Lag only while chunks of an import are among them. Those that catch copies up wait because they give way, and
+// no write waits for them. Their lag would have a node that has returned refuse writes while it has time to spare.
 func (n *Node) unapplied(at flow.Instant) flow.ApplyBacklog {
 	backlog, bulk := n.tasks.backlog(at), n.bulkTasks.backlog(at)
-	backlog.Bytes, backlog.Lag = backlog.Bytes+bulk.Bytes, max(backlog.Lag, bulk.Lag)
+	if backlog.Bytes += bulk.Bytes; n.bulkTasks.imports.Load() > 0 {
+		backlog.Lag = max(backlog.Lag, bulk.Lag)
+	}
 	return backlog
 }

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // shareOfPacedWork runs pieces of 100 µs on so many goroutines, for ten seconds of fake time, on a meter that keeps its verdict.
@@ -57,15 +59,20 @@ func TestAllTransfersOfANodeShareOneFloor(t *testing.T) {
 	}
 }
 
-func TestBulkTasksGoToTheBulkAppliersAndCountInTheBacklog(t *testing.T) {
+func TestBulkTasksGoToTheBulkAppliersAndOnlyImportsCountInTheLag(t *testing.T) {
 	n := &Node{bulkTasksDue: newSignal()}
 	n.queueTasks(time.Second, []*store.Task{{}})
 	if len(n.bulkTasksDue) != 0 {
 		t.Error("a live task woke a bulk applier")
 	}
 	n.tasks.take(time.Second, nil, 0)
-	n.queueTasks(time.Second, []*store.Task{{Bulk: true}})
+	chunk := replica.Entry{Data: codec.AppendCommand(nil, []byte{byte(codec.KindImport)})}
+	n.queueTasks(time.Second, []*store.Task{{Bulk: true, Entries: []replica.Entry{chunk}}, {Bulk: true}})
 	if lag := n.unapplied(2 * time.Second).Lag; !n.tasks.empty() || n.bulkTasks.empty() || len(n.bulkTasksDue) != 1 || lag != time.Second {
 		t.Errorf("the loops have %d tasks and the bulk appliers %d, with %d wake-ups and a lag of %v", n.tasks.count.Load(), n.bulkTasks.count.Load(), len(n.bulkTasksDue), lag)
+	}
+	n.bulkTasks.take(time.Second, nil, 0)
+	if lag := n.unapplied(2 * time.Second).Lag; n.bulkTasks.empty() || lag != 0 {
+		t.Errorf("%d tasks that catch copies up make a lag of %v", n.bulkTasks.count.Load(), lag)
 	}
 }

@@ -1,11 +1,8 @@
 package replicaset
 
 import (
-	"slices"
-
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // bulkTaskBytes take an event loop about two slices to apply.
@@ -22,14 +19,5 @@ func (h *Host) isBulk(g *group, t *store.Task) bool {
 	}
 	wasFresh := g.view != nil && g.view.FreshAsOf != 0 && h.now.Mono-g.view.FreshAsOf < replica.MaxStaleness
 	g.fellBehind = g.fellBehind || wasFresh
-	return !g.fellBehind && !h.isAwaited(g) || slices.ContainsFunc(t.Entries, hasImport)
-}
-
-func hasImport(e replica.Entry) bool {
-	for commands := codec.NewReader(e.Data); commands.More(); {
-		if codec.KindOf(commands.Bytes()) == codec.KindImport {
-			return true
-		}
-	}
-	return false
+	return !g.fellBehind && !h.isAwaited(g) || t.HasImport()
 }
