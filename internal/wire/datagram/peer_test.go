@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -86,5 +88,34 @@ func TestAPeersPathIsInDoubtUntilSomeLaterFrameIsConfirmed(t *testing.T) {
 	a.Send([]byte("again"), to(b))
 	if b.Send([]byte("reply"), to(a)); a.IsInDoubt(late) {
 		t.Error("the doubt doesn't end")
+	}
+}
+
+// The race detector is this test's main judge.
+func TestAPeerSendsWhileItReceives(t *testing.T) {
+	const frames = 1000
+	a, b := peerPair()
+	var all sync.WaitGroup
+	var taken atomic.Int64
+	for _, way := range [][2]*Peer{{a, b}, {b, a}} {
+		from, to, path := way[0], way[1], make(chan []byte, frames)
+		out := emitFunc(func(packet []byte) { path <- bytes.Clone(packet) })
+		all.Go(func() {
+			defer close(path)
+			for at := range time.Duration(frames) {
+				from.AwaitReply(at)
+				from.Probe(at, out)
+				from.Send([]byte("frame"), out)
+				_, _ = from.Works(at), from.IsInDoubt(at)
+			}
+		})
+		all.Go(func() {
+			for packet := range path {
+				to.Receive(0, packet, func([]byte) { taken.Add(1) })
+			}
+		})
+	}
+	if all.Wait(); taken.Load() != 2*frames {
+		t.Errorf("%d of %d frames came", taken.Load(), 2*frames)
 	}
 }

@@ -10,8 +10,9 @@ import (
 
 // ListenDatagramsOfKind is ListenDatagrams for an address that has so many other sockets. It gets the datagrams that
 // begin with one byte, and the others share the rest by their third byte. Sockets that are opened later get none.
+// It needs a PacketBuffer that no other socket uses.
 func ListenDatagramsOfKind(addr netip.AddrPort, kind byte, others int) (Datagrams, *Stream, error) {
-	udp, stream, err := ListenDatagrams(addr)
+	s, err := listenUDP(addr)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -24,9 +25,9 @@ func ListenDatagramsOfKind(addr netip.AddrPort, kind byte, others int) (Datagram
 		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(others)},
 		{Code: unix.BPF_RET | unix.BPF_A},
 	}
-	err = unix.SetsockoptSockFprog(stream.raw.fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	err = unix.SetsockoptSockFprog(s.stream.raw.fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 	if err != nil {
-		return nil, nil, errors.Join(os.NewSyscallError("setsockopt", err), stream.Close())
+		return nil, nil, errors.Join(os.NewSyscallError("setsockopt", err), s.stream.Close())
 	}
-	return udp, stream, nil
+	return coalescing(s), &s.stream, nil
 }

@@ -18,6 +18,11 @@ func ListenDatagrams(netip.AddrPort) (Datagrams, *Stream, error) {
 	return nil, nil, errors.ErrUnsupported
 }
 
+// ListenToSend fails likewise.
+func ListenToSend(addr netip.AddrPort, _ int) (Datagrams, *Stream, error) {
+	return ListenDatagrams(addr)
+}
+
 // ListenDatagramsOfKind fails here, so nodes use TCP.
 func ListenDatagramsOfKind(netip.AddrPort, byte, int) (Datagrams, *Stream, error) {
 	return nil, nil, errors.ErrUnsupported
