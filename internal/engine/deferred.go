@@ -16,7 +16,7 @@ import (
 // that writeObject would have read of the shard's state:
 //
 //	delta:  changed << 1 | adopted u32 | { generation varint | length varint | update }...
-//	update: stamp u48 | stamp - time varint | lingering << 1 | hasBlocked varint | { object's index << 1 | repeats varint | value }...
+//	update: deferredInV8 + stamp u48 | stamp - time varint | lingering << 1 | hasBlocked varint | { object's index << 1 | repeats varint | value }...
 //
 // changed is the generation of the last change to a resident object. adopted says that all of the entity's objects are resident,
 // even those without a section. An input that repeats the previous number has no value.
@@ -25,6 +25,9 @@ type delta []byte
 const (
 	deltaObject      schema.ObjectID = math.MaxUint16 // no schema gives this ID
 	deltaHeaderBytes                 = 4
+	// deferredInV8 marks an update that was deferred under RulesV8 or later. Copies replay an earlier one at different moments, some
+	// before the upgrade, so all must replay it by the earlier rules.
+	deferredInV8 = 1 << 47
 
 	// Every read replays an entity's deferred updates. So the entity is adopted once they pass crowdedBytes, and an eighth of its page.
 	crowdedBytes = 2 << 10
@@ -187,7 +190,8 @@ func (st *recordState) writeOrDefer(u *update) {
 // encodeDeferred returns an update's inputs for the objects that aren't in memory, as a delta holds them, or nil if there are none.
 func (st *recordState) encodeDeferred(u *update, resident *objectSet) []byte {
 	lingering := codec.Zigzag(st.stamp - maxStreamLateness - st.late.expectedFrom)
-	dst := varint.Append(codec.AppendTime(st.disk.buffer[:0], st.stamp), codec.Zigzag(st.stamp-u.time), lingering<<1|oneIf(st.hasBlocked))
+	markedStamp := st.stamp | deferredInV8*int64(oneIf(st.rules >= codec.RulesV8))
+	dst := varint.Append(codec.AppendTime(st.disk.buffer[:0], markedStamp), codec.Zigzag(st.stamp-u.time), lingering<<1|oneIf(st.hasBlocked))
 	empty, previous := len(dst), int64(0)
 	for i := range u.inputs {
 		switch in, o := &u.inputs[i], u.inputs[i].object; {
@@ -242,7 +246,7 @@ func (st *recordState) appendDeferred(record *block.Editor, key, deferred []byte
 type deferredUpdate struct {
 	era                       *era
 	stamp, time, expectedFrom int64
-	hasBlocked                bool
+	hasBlocked, isOfV8        bool
 	inputs                    []input
 }
 
@@ -251,7 +255,8 @@ func (u *deferredUpdate) read(from *codec.Reader, key []byte, eras []era) {
 	generation := uint32(from.AtMost(math.MaxUint32 - 1))
 	u.era = &eras[slices.IndexFunc(eras, func(e era) bool { return generation < e.end })]
 	r, e := codec.NewReader(from.Bytes()), u.era.entityOf(key)
-	u.stamp = r.Time()
+	markedStamp := r.Time()
+	u.stamp, u.isOfV8 = markedStamp&^deferredInV8, markedStamp&deferredInV8 != 0
 	u.time = u.stamp - r.Varint()
 	flags := r.Uvarint()
 	u.expectedFrom, u.hasBlocked = u.stamp-maxStreamLateness-codec.Unzigzag(flags>>1), flags&1 != 0

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -13,10 +12,9 @@ import (
 // It says so by holding that time in seconds, which no event's milliseconds can be. The doubt thus survives every later join, takes no
 // memory, and ends with the run.
 
-// bridgesPause reports whether two live runs of a member are over keep apart. It leaves out the keeps that allow a set to be on disk,
-// where copies replay deferred updates at different moments, and so under different rules.
+// bridgesPause reports whether two live runs of a member are over keep apart.
 func (st *recordState) bridgesPause(o *object, a, b sighting) bool {
-	return st.rules >= codec.RulesV8 && o.Keep < schema.MinKeepOnDisk && (a.last < o.horizon(b.first) || b.last < o.horizon(a.first))
+	return st.rules >= codec.RulesV8 && (a.last < o.horizon(b.first) || b.last < o.horizon(a.first))
 }
 
 func doubtedFirst(first int64) int64 {

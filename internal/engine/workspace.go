@@ -98,11 +98,13 @@ func (w *workspace) begin(key []byte, inMemory block.Block, entry []byte, thorou
 // replay applies deferred updates, each as of its own moment, so the result is that of a copy which never deferred them.
 func (w *workspace) replay(key, updates []byte) {
 	w.space.indexes = &w.indexes
-	defer func() { w.indexes.forget(); w.space.indexes = nil }()
+	defer func() { w.indexes.forget(); w.space.indexes, w.rules = nil, w.shard.rules }()
 	for r, u := codec.NewReader(updates), &w.deferred; r.More(); {
 		u.read(&r, key, w.eras)
 		w.moveTo(u.era, u.stamp, u.expectedFrom)
-		w.hasBlocked = u.hasBlocked
+		if w.hasBlocked, w.rules = u.hasBlocked, w.shard.rules; !u.isOfV8 {
+			w.rules = min(w.rules, codec.RulesV7)
+		}
 		for i := range u.inputs {
 			in := &u.inputs[i]
 			if o := w.entity.object(in.object.ID); o != nil && o.OnDisk && !w.resident.has(o) {

@@ -1,6 +1,6 @@
 # An event that is stamped ahead bridges a pause of over `keep`
 
-State: partly fixed, for a `keep` under an hour
+State: fixed
 
 Found by a review of the code, in release 1bcdac62, and shown by an independent tester.
 
@@ -18,9 +18,9 @@ Found by a review of the code, in release 1bcdac62, and shown by an independent 
 
 **Fix.** From rules 8 on, such a row holds its first sighting in seconds, which no event's milliseconds can be. That member's first sighting is incomplete until its run ends.
 
-**What stays.** A set with a `keep` of an hour or more still joins the two unflagged, if the pause is over `keep` by less than the event is ahead, which is at most a minute. Such a set may be on disk, where copies replay deferred updates at different moments,
-and an era doesn't record its rules. Two copies could then disagree across the upgrade. `TestKnownAnEarlyEventBridgesAPauseInASetThatKeepsAnHour` shows it.
+**Sets on disk.** The first fix left out every `keep` of an hour or more. Such a set may be on disk, where copies replay a deferred update at different moments, some before the upgrade and some after it, so they could have disagreed.
+Beginning an era at the upgrade would have needed a new field in each era's record. A deferred update's stamp had a spare bit, which now says that rules 8 deferred it. A copy replays any other by rules 7.
 
-**Test.** `TestFirstSightingsBesideAFastClockAreRightOrIncomplete` and `TestTheDoubtOfABridgedPauseEndsWithItsRun` in `internal/engine`. Both failed without the fix.
+**Test.** `TestFirstSightingsBesideAFastClockAreRightOrIncomplete` and `TestTheDoubtOfABridgedPauseEndsWithItsRun` in `internal/engine`. Both failed without the fix. `TestCopiesAgreeOnABridgedPauseWheneverTheyReplayIt` has the long `keep`, in memory and on disk, across the upgrade.
 
 **Cost.** Two comparisons for each sighting of a live member.
