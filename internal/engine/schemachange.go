@@ -96,7 +96,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 			st.retired = append(st.retired, dropped.fill)
 		}
 	}
-	isChange := st.parsedSchema != nil
+	earlier, isChange := st.parsedSchema, st.parsedSchema != nil
 	st.parsedSchema, st.overlap.previous, st.overlaps = next, overlapped, overlapped != nil
 	st.histories = histories
 	st.usage = usage
@@ -104,6 +104,9 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	st.moveNear()
 	for _, o := range added {
 		st.noteReturnedFields(o)
+	}
+	if isChange {
+		st.blockInLaterPlaces(earlier.schema)
 	}
 	if overruled {
 		st.trimAllRecords()

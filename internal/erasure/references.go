@@ -25,11 +25,8 @@ func newReference(entity *schema.Entity, fields []schema.FieldID) Reference {
 
 // references lists the ways in which an event can name an entity.
 func references(s *schema.Schema) (all []Reference) {
-	for _, r := range codec.References(s) {
+	for _, r := range codec.KeyPlaces(s) {
 		all = append(all, newReference(s.EntityByID(r.Entity), r.Fields))
-	}
-	for _, key := range s.MemberKeys() {
-		all = append(all, newReference(s.EntityByID(key.Entity), key.Fields))
 	}
 	return all
 }

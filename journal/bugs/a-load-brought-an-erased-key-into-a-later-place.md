@@ -8,6 +8,6 @@ An independent tester found it in release 1bcdac62, while the other fixes were m
 
 **Fix.** If the table holds a field that a check gives as a key, and anything was ever erased, the load asks the keys' own shards as an import does. It puts the erased ones on the blocklists first, or refuses an undated snapshot.
 
-**Cost.** Such a load sends a lookup for each distinct key of each batch. That wasn't timed. A stream's backlog from before the erasure can still bring the key into such a field, until the erasure is run again, as the manual says for what is stored there.
+**Cost.** Such a load sends a lookup for each distinct key of each batch. That wasn't timed. A stream's backlog had [the same bug](a-backlog-brings-an-erased-key-into-a-later-place.md).
 
 **Tests.** `TestASnapshotBringsNoErasedKeyIntoAFieldThatACheckHasGivenSince`.

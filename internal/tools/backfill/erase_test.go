@@ -150,10 +150,13 @@ func (c *cluster) eraseEverywhere(entity string, keys ...string) erasure.Report 
 }
 
 // fillBlocklists leaves no room until the present has settled.
-func (c *cluster) fillBlocklists() {
-	for from := 0; from < codec.MaxBlocked; from += codec.MaxMentions {
+func (c *cluster) fillBlocklists() { c.blockOthers(codec.MaxBlocked) }
+
+// blockOthers puts so many values on the blocklists, which are no key's.
+func (c *cluster) blockOthers(count int) {
+	for from := 0; from < count; from += codec.MaxMentions {
 		filler := codec.Blocking{Version: c.codec.Schema().Version, Reference: codec.Reference{Entity: 1, Fields: []schema.FieldID{1}}, UpTo: c.now}
-		for hash := range codec.MaxMentions {
+		for hash := range min(codec.MaxMentions, count-from) {
 			filler.Hashes = append(filler.Hashes, uint64(from+hash))
 		}
 		c.everywhere(filler.Command())

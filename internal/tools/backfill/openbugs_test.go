@@ -110,21 +110,6 @@ func TestKnownASecondFillTakesFilesThatLackAnEventInTheMidstOfASpan(t *testing.T
 	knownbug.Expect(t, "journal/bugs/jobs-that-miss-a-wrong-file.md", got.Complete && got.Value == 99, "99 of 100 events count, trusted")
 }
 
-func TestKnownAStreamsBacklogBringsAnErasedKeyIntoAFieldThatACheckHasGivenSince(t *testing.T) {
-	text := cards(shops, "  shop: {key: device, objects: {n: {counter: {}, keep: 24h, bucket: 1m}}}")
-	s := newStream(&world{cluster: newCluster(t, 1, codec.NewestRules, text)}, false, false)
-	s.appendRecord(0, jsonOf(payment{id: "p", time: s.now, card: "c1", shop: "s1"}), s.now)
-	s.pass(10 * minute)
-	s.erase("shop", "s1")
-	s.evolve(text + "\nchecks: {payment: {uses: {ask: shop.n, window: 1h, key: shop}}}")
-	s.catchUp()
-	question := api.Question{Entity: "card", Key: "c1", Object: "shops", Window: api.Day, Member: api.StringValue("s1")}
-	isFound := s.ask(question).Value == 1
-	s.erase("shop", "s1")
-	s.wantOf(question, 0)
-	knownbug.Expect(t, "journal/bugs/a-backlog-brings-an-erased-key-into-a-later-place.md", isFound, "the card's set has the erased key until the erasure is repeated")
-}
-
 func TestKnownAFillFromATopicKeepsALateRecordFromBeingImported(t *testing.T) {
 	s := streamOfCards(t, codec.NewestRules)
 	good, late := payment{id: "good", time: s.now, card: "c1", amount: 5}, payment{id: "late", time: s.now - 20*minute, card: "c1", amount: 70}

@@ -70,6 +70,15 @@ func References(s *schema.Schema) (all []Reference) {
 	return all
 }
 
+// KeyPlaces lists the fields in which an erasure looks for keys: the References, and the inputs of sets that checks ask for such a key.
+func KeyPlaces(s *schema.Schema) []Reference {
+	all := References(s)
+	for _, key := range s.MemberKeys() {
+		all = append(all, Reference{key.Entity, key.Fields})
+	}
+	return all
+}
+
 // AppendHeldKey appends the parts of a longer encoded key that make up the reference, joined as in a key.
 func (r Reference) AppendHeldKey(dst, key []byte, holderKey []schema.FieldID) []byte {
 	for n, field := range r.Fields {
