@@ -15,6 +15,7 @@ func TestCopiesAgreeOnABridgedPauseWheneverTheyReplayIt(t *testing.T) {
 		for rules, want := range map[codec.Rules]string{codec.RulesV7: fmt.Sprint(noon), codec.RulesV8: fmt.Sprint(noon, "+")} {
 			for _, mergesFirst := range []bool{false, true} {
 				r := &diskRig{rig: &rig{t: t, pool: NewSeededPool([32]byte{}), now: noon}, disk: new(disktest.Disk)}
+				r.pool.UseSmallFiles(64)
 				r.shard = NewShard(r.pool, testSecret, 0, 1)
 				r.shard.UseDisk(r.disk)
 				r.must(codec.SetRules(rules))
@@ -24,6 +25,9 @@ func TestCopiesAgreeOnABridgedPauseWheneverTheyReplayIt(t *testing.T) {
 				r.payAtShop("s1", noon+61*minute+second)
 				if mergesFirst {
 					r.settle()
+				}
+				if isFiled := len(r.shard.Files()) > 0; isFiled != (mergesFirst && store == "disk") {
+					t.Fatalf("in %s, the set is in a file: %v", store, isFiled)
 				}
 				r.apply(codec.SetRules(codec.RulesV8))
 				for range 2 {

@@ -210,7 +210,7 @@ func (p *plan) explain(a raisedAmbiguity) string {
 		return fmt.Sprintf("%s looks like base64, in which Kafka Connect writes a numeric or bytes, so it would differ from the same value in an export. "+
 			"Have the converter write its schemas, or set the connector's decimal.handling.mode to string. If it is text, give --verbatim %s", argument(a.column), argument(p.slots[a.slot].verbatimName()))
 	case a.kind == movedRow:
-		return "an insert follows a delete of its own transaction, as when an update moves a row to another partition of its table, so the row may count twice. " +
+		return "an insert follows a delete of its own transaction, or a new row is deleted, as when an update moves a row to another partition of its table, so the row may count twice. " +
 			"Make the ID of only the columns that no update changes. If no update changes a primary key, give --absent " + placeInLog
 	case a.kind == cutFraction:
 		return fmt.Sprintf("%s is a time that is read only to the millisecond, so values that differ in their microseconds would count as one. "+

@@ -224,6 +224,22 @@ func (e LogEntry) MayBeMovedBy(earlier LogEntry) bool {
 	return e.insertedIn != "" && e.insertedIn == earlier.deletedIn
 }
 
+// MayMoveRow reports whether the entry is a delete that may be the first half of such an update.
+func (e LogEntry) MayMoveRow() bool { return e.deletedIn != "" }
+
+// HasSeveralColumns takes a record's key as JSON.
+func HasSeveralColumns(key string) bool {
+	names, _ := (&Delivery{Key: key}).keyColumns()
+	return len(names) > 1
+}
+
+// MovedRowLacks follows a Decode that gave a valid event. It lists the objects that count it twice if its row has since been moved.
+func (d *Decoder) MovedRowLacks() []Lack {
+	d.DoubtMove()
+	moved := d.json.valueOf(ambiguity{movedRow, noSlot})
+	return slices.DeleteFunc(d.Lacks(), func(l Lack) bool { return l.Value != moved })
+}
+
 // DoubtMove has Lacks report that the last record may be such an insert.
 func (d *Decoder) DoubtMove() {
 	j := d.json

@@ -1,10 +1,14 @@
-# Some records of a stream give a wrong answer with no flag
+# An old row that moves to another partition counts twice, if its time is the log's
 
 State: open
 
-| How it shows | Found by | Cause | Test |
-| --- | --- | --- | --- |
-| An update moves a row to another partition of its table, and that column is in the ID. The payment counts twice. | an independent tester, with a real connector | Debezium sends a plain delete and an insert. The consumer pairs them only within one partition of the topic. | `TestKnownARowThatMovesToAnotherPartitionCountsTwice` |
-| An alert lacks a table's row that has expired between its event and its check. | the author of the alerts' fixes, by reading | A table has no window that could be moved back to the event. | none |
+**Found by** the author of [the fix for recent rows](a-moved-row-counted-twice.md).
 
-**Fix.** None has been tried beyond the cases that are named as handled.
+**How it shows.** An update moves a row to another partition of its table, over 6 minutes after its insert, and that column is in the ID. The event's time is `source.ts_ms`, or a column that the update sets.
+The delete and the new insert reach different partitions of the topic. The payment counts twice, trusted.
+
+**Cause.** The second insert is on time, and the delete looks like that of a purge.
+
+**Fix.** The options are on the other page. None tells this delete from a purge without a search of the other partitions.
+
+**Test.** `TestKnownAnOldRowThatMovesCountsTwiceIfItsTimeIsTheLogs`.

@@ -221,17 +221,12 @@ func TestKnownAFillRefusesTheCorrectedRowOfABadField(t *testing.T) {
 	knownbug.Expect(t, "journal/bugs/corrections-that-leave-a-flag.md", s.isRefusal(err, "values"), "%v", err)
 }
 
-func TestKnownARowThatMovesToAnotherPartitionCountsTwice(t *testing.T) {
-	s := streamOfCards(t, codec.NewestRules)
-	s.mapping.Flatten, s.mapping.Changes, s.mapping.IDFrom = []string{"after"}, []string{"insert"}, []string{"after.id", "after.open"}
-	change := func(op, side string, isOpen bool, place int) string {
-		return fmt.Sprintf(`{"op":%q,"source":{"lsn":%d},%q:{"id":1,"open":%t,"time":%d,"card":"c1","amount":100}}`, op, place, side, isOpen, s.now)
-	}
-	s.appendRecord(0, change("c", "after", true, 1), s.now)
-	s.catchUp()
-	s.want("c1", "spend", day, 100)
-	s.appendRecord(0, change("d", "before", true, 2), s.now)
-	s.appendRecord(1, change("c", "after", false, 2), s.now)
+func TestKnownAnOldRowThatMovesCountsTwiceIfItsTimeIsTheLogs(t *testing.T) {
+	s := streamOfPartitionedRows(t)
+	s.appendChange(0, "c", 1, true, s.now)
+	s.passAndCatchUp(hour)
+	s.appendChange(0, "d", 1, true, s.now)
+	s.appendChange(1, "c", 1, false, s.now)
 	s.catchUp()
 	got := s.askCard("c1", "spend")
 	knownbug.Expect(t, "journal/bugs/records-that-are-misread-with-no-flag.md", got.Complete && got.Value == 200, "one payment of 100 sums to 200, trusted")

@@ -73,6 +73,7 @@ func (f *Feed) Assign(ctx context.Context, numbers []int, describe func(context.
 	var added []*partition
 	for _, number := range readable {
 		p := f.resumePartition(number, places[number], topic, now)
+		p.isAlone = len(topic.Partitions) == 1
 		p.start = held[0].Named(f.settings.Name).Partitions[number].Start
 		if !f.mayStillBeMirrored() {
 			p.mirroredTo = math.MaxInt64

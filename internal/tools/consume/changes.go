@@ -24,6 +24,8 @@ type changeLog struct {
 	latest *[4096]int64
 	floor  int64 // the latest time among the changes before the partition's assignment
 
+	keys *recentKeys // see movedrows.go
+
 	last   ingest.LogEntry
 	lastAt int64 // when it was made, which is long before it was sent if the connector is behind
 }
@@ -53,7 +55,7 @@ func (f *Feed) followLog(ctx context.Context, r *Reader, p *partition, record *k
 	if isOrdered {
 		log.order(r)
 	}
-	return nil
+	return f.watchMoves(ctx, r, p, record, entry)
 }
 
 func (l *changeLog) note(entry ingest.LogEntry, r *Reader, record *kgo.Record) {

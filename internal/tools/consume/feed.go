@@ -65,6 +65,7 @@ type partition struct {
 	furthest   int64 // the highest offset of any shard, when the partition was assigned
 	clock      recordClock
 	start      int64 // the offset at which the stream began
+	isAlone    bool  // its topic has no other
 
 	lastEvent        int64 // the time of the last event that came on time, or 0
 	lastEventSought  bool  // among the records from before the assignment

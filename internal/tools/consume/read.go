@@ -83,6 +83,7 @@ type Reader struct {
 	missed            []codec.Missing            // by shard: what unknown entities lack of them
 	candidates        []*candidate               // those that are on time, if there are alerts
 	removedKeys       []string                   // since the last of those
+	deletes           recentDeletes
 
 	plan    codec.Plan
 	answers []api.Answer
@@ -177,6 +178,7 @@ func (r *Reader) encode(ctx context.Context, e *event, arrivedAfter int64) (unti
 // reset lets go of the records that were last added.
 func (r *Reader) reset() {
 	r.lacks, r.undated, r.candidates, r.removedKeys = nil, nil, nil, nil
+	r.deletes = recentDeletes{}
 	clear(r.missed)
 	clear(r.rejected)
 	for shard := range r.byShard {
@@ -333,7 +335,7 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		}
 		rejections = append(rejections, rejection)
 	}
-	return read, rejections, nil
+	return read, rejections, f.doubtMovedRows(ctx, r, p)
 }
 
 func (f *Feed) logLongField(r *Reader, record *kgo.Record) {
