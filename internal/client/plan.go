@@ -146,7 +146,7 @@ func (k *Check) planNamed(view *View) *api.Error {
 		return err
 	}
 	answers := k.newAnswers(len(named.Names))
-	k.plan.SetDelay(k.delay())
+	k.plan.SetDelay(k.delay(), view.Rules)
 	if err := named.Plan(k.plan, k.check.Event, k.Wall, answers); err != nil {
 		return err
 	}

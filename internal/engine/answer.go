@@ -85,7 +85,7 @@ func (st *recordState) selectObject(v *view, o *object, from int64) *view {
 func (st *store) answer(dst []byte, v *view) []byte {
 	o, ask := v.object, &v.ask
 	from := o.floor(ask.Start(v.now))
-	if horizon := o.horizon(v.now); ask.Since && from < horizon || ask.End != 0 && !ask.Ago && ask.End <= horizon {
+	if ask.Since && from < st.readableFrom(o, v.now) || ask.End != 0 && !ask.Ago && ask.End <= o.horizon(v.now) {
 		return codec.AppendAnswer(dst, codec.FormPastKeep, codec.GapNone, from, 0)
 	}
 	v.until = math.MaxInt64

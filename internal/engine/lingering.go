@@ -59,7 +59,7 @@ func (st *recordState) storedFrom(o *object) int64 {
 	if st.lingers(o) {
 		return o.horizon(max(st.late.expectedFrom, horizon))
 	}
-	return max(horizon, st.replacedAsOf(o))
+	return max(st.readableFrom(o, st.stamp), st.replacedAsOf(o))
 }
 
 // earlierRunOf returns the key of the row that holds a member's previous run of sightings.

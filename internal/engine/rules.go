@@ -59,5 +59,6 @@ func (st *store) upgradeFrom(earlier codec.Rules) {
 		for _, o := range st.objects {
 			st.noteReturnedFields(o)
 		}
+		st.cutExpiredRows()
 	}
 }

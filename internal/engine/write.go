@@ -68,7 +68,7 @@ func (st *onceState) dropStaleInputs(u *update, mode fillMode) (held int) {
 	kept := u.inputs[:0]
 	for _, in := range u.inputs {
 		switch o := in.object; {
-		case u.time < st.stamp-o.keep && u.time < o.horizon(st.stamp):
+		case u.time < st.stamp-o.keep && u.time < st.readableFrom(o, st.stamp):
 		case u.time < st.allCompleteFrom && st.history(o).fill != nil && st.noteFill(o, u, mode):
 			held++
 		default:

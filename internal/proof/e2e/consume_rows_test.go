@@ -203,3 +203,19 @@ func TestEachFormOfATombstoneDeletesARowThatMayReturnInItsBatch(t *testing.T) {
 	s.awaitStream()
 	s.wantRows("blocked", "none none lost", "c1", "c2", "c3")
 }
+
+func TestAnAlertHasARowThatHasExpiredSinceItsEvent(t *testing.T) {
+	t.Parallel()
+	text := strings.Replace(blocklistSchema, "unblock]}}", "unblock]}, keep: 1m}", 1) + `  pay: {block: {ask: card.blocked}, third: {expr: "event.type == 'payment' && block.reason == 'lost'"}}`
+	a := startAlerting(t, start(t, dev.Options{Nodes: 1, Schema: []byte(text)}))
+	a.consume("--absent", "reason,amount")
+	blockedAt := time.Now().Add(-70 * time.Second).UnixMilli()
+	record := func(id, kind string, after int64) string {
+		return fmt.Sprintf(`{"id":%q,"type":%q,"card_id":"c1","reason":"lost","time":%d}`, id, kind, blockedAt+after)
+	}
+	a.sendValues(record("block", "block", 0), record("later", "payment", 61_000), record("soon", "payment", 59_000))
+	eventually(t, "the alert of the payment before the expiry", streamTimeout, func() bool { return a.seen()["soon"] != nil })
+	if seen := a.seen(); seen["soon"][0].Alert != "met" || seen["later"] != nil {
+		t.Errorf("the alerts are %+v", seen)
+	}
+}

@@ -56,3 +56,11 @@ func TestNoEarlierEventBringsAnErasedKeyIntoAFieldThatACheckHasGivenSince(t *tes
 		})
 	}
 }
+
+func TestAnErasureReachesARowThatIsKeptForAlertsPastItsExpiry(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, cards("      last: {table: {fields: [shop]}, keep: 1h}", "  shop: {key: shop, objects: {n: {counter: {}, keep: 24h, bucket: 1m}}}"))
+	c.live(payment{id: "p", time: c.now, card: "c1", shop: "gone"})
+	c.pass(hour + minute)
+	c.eraseEverywhere("shop", "gone")
+	c.wantNowhere("gone")
+}

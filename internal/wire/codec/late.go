@@ -15,15 +15,21 @@ import (
 // consumer or on the way to the shard can move.
 
 // SetDelay has the plans of named checks measure their windows from their event, which is about so old. Zero, the usual, means from the present.
-func (p *Plan) SetDelay(delay time.Duration) { p.delay = max(delay.Milliseconds(), 0) }
+// Under RulesV8, a table's keep is measured from there too.
+func (p *Plan) SetDelay(delay time.Duration, rules Rules) {
+	p.delay, p.findsExpiredRows = max(delay.Milliseconds(), 0), rules >= RulesV8
+}
 
 // measureFromEvent rewrites the window of a value's ask, in place. If its start has expired, it asks for all that is kept.
-func (k *NamedCheck) measureFromEvent(ask []byte, question *encodedQuestion, eventTime, delay int64) {
+func (k *NamedCheck) measureFromEvent(ask []byte, question *encodedQuestion, eventTime int64, p *Plan) {
 	reach := k.reach(question)
 	switch {
+	case question.slots[0].Table != nil && p.findsExpiredRows:
+		ask[0] |= flagSince
+		AppendTime(ask[:askSpanAt], max(eventTime-question.keep, 0))
 	case reach == 0:
 		return
-	case delay < question.keep-reach:
+	case p.delay < question.keep-reach:
 		ask[0] |= flagSince
 		AppendTime(ask[:askSpanAt], max(eventTime-reach, 0))
 	default:

@@ -35,7 +35,7 @@ checks:
 	}
 	check, _ := New(s, [16]byte{}, 1).Check("pay")
 	var plan Plan
-	plan.SetDelay(30 * time.Second)
+	plan.SetDelay(30*time.Second, NewestRules)
 	event := &api.Event{Time: time.UnixMilli(1_800_000_000_000), Fields: []api.Field{api.String("card", "c"), api.Int("amount", 1)}}
 	answers := make([]api.Answer, len(check.Names))
 	if err := check.Plan(&plan, event, time.Now(), answers); err != nil {

@@ -307,7 +307,7 @@ func (k *NamedCheck) addQuestion(p *Plan, query *Query, question *encodedQuestio
 	if question.period != nil {
 		AppendTime(query.Data[:start+askSpanAt], question.period.Start(times.orNow).UnixMilli()) // in place
 	} else if p.delay != 0 {
-		k.measureFromEvent(query.Data[start:], question, times.orNow.UnixMilli(), p.delay)
+		k.measureFromEvent(query.Data[start:], question, times.orNow.UnixMilli(), p)
 	}
 	if question.member != 0 {
 		binary.LittleEndian.PutUint64(query.Data[start+askBytes:], k.codec.memberHash(p, row[question.member]))

@@ -172,7 +172,7 @@ func (k *NamedCheck) beginRound(p *Plan, row schema.Row, eventTime time.Time, an
 	if p.members == nil {
 		p.members, p.hops = new(Plan), make([]hopMembers, schema.MaxHops)
 	}
-	p.members.delay = p.delay
+	p.members.delay, p.members.findsExpiredRows = p.delay, p.findsExpiredRows
 	p.members.Queries, p.memberValues = p.members.Queries[:0], p.memberValues[:len(answers)-len(k.Names)]
 	return memberRound{NamedCheck: k, kinds: kinds, plan: p, row: row, eventTime: eventTime, answers: answers}
 }

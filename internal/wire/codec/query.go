@@ -40,6 +40,8 @@ type Plan struct {
 	frame   expr.Frame
 	times   eventTimes // of the row
 	delay   int64      // see SetDelay
+
+	findsExpiredRows bool // likewise
 	// marksShadows says that its queries may have NoteSpare and NoteOfShadow.
 	marksShadows bool
 
