@@ -33,6 +33,9 @@ func (r *run) finishSync(n, _ node) bool {
 func (r *run) sync(n node) {
 	c := &r.copies[n]
 	c.synced, c.onDisk = c.log.length, c.ballot
+	if !c.isAheadInAnnex() {
+		c.annex = annex{}
+	}
 	if c.role == candidate && c.hasty && !c.votes.has(n) {
 		r.countVote(n, n, c.trust)
 	}
@@ -48,7 +51,7 @@ func (r *run) replicate(p, to node) bool {
 	}
 	through := c.log.length - uint8(r.choose(int(c.log.length)))
 	r.say("%s sends its log up to %d", p, through)
-	r.send(p, to, message{kind: appendEntries, log: c.log.prefix(through), commit: c.commit})
+	r.send(p, to, message{kind: appendEntries, log: c.log.prefix(through), commit: c.commit, flag: r.Annexes != 0 && c.wholeCommit >= c.commit})
 	return true
 }
 
@@ -65,6 +68,7 @@ func (r *run) acceptFromPrimary(m message) {
 func (r *run) onAppend(m message) {
 	r.acceptFromPrimary(m)
 	r.learnCommit(m.to, min(m.commit, m.log.length))
+	r.learnWholeCommit(m)
 	if !r.without(SyncBeforeAck) {
 		r.sync(m.to)
 	}
@@ -100,7 +104,11 @@ func (r *run) advanceCommit(p node) {
 		return
 	}
 	c.match[p] = c.synced
-	for i := c.log.length; i > c.commit && c.overlap == 0 && !r.awaitsBothVoters(p); i-- {
+	from := c.commit
+	if r.Annexes != 0 {
+		from = c.wholeCommit
+	}
+	for i := c.log.length; i > from && c.overlap == 0 && !r.awaitsBothVoters(p); i-- {
 		var holders set
 		for n, match := range c.match {
 			if match >= i {
@@ -111,12 +119,16 @@ func (r *run) advanceCommit(p node) {
 		if own && c.log.end().isMajority(holders) {
 			r.say("%s commits up to %d", p, i)
 			r.commit(p, i)
-			r.shown = max(r.shown, i)
+			r.shown, from = max(r.shown, i), i
 		}
+	}
+	if r.Annexes != 0 {
+		c.wholeCommit = from
+		r.commitWithAnnexes(p)
 	}
 	// Acknowledgements of what is committed can't matter again.
 	for n, match := range c.match {
-		if match <= c.commit {
+		if match <= from {
 			c.match[n] = 0
 		}
 	}

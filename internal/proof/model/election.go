@@ -11,6 +11,9 @@ func (r *run) becomeCandidate(n node, named bool) bool {
 	if int(c.epoch) == r.Epochs || int(c.log.length) == r.Entries || !c.mayVote() || !c.log.end().voters().has(n) {
 		return false
 	}
+	if c.isAheadInAnnex() && !r.without(AnnexBarsStanding) {
+		return false
+	}
 	if c.log.end().before(c.reported) && !r.without(MapBarsStanding) {
 		return false
 	}
@@ -61,7 +64,8 @@ func (r *run) askForVote(n, other node) bool {
 func (r *run) onVote(m message) {
 	c := &r.copies[m.to]
 	taken := c.vote != 0 && c.vote != only(m.from) && !r.without(OneVote)
-	behind := m.log.end().before(c.log.end()) && !r.without(CompareLogs)
+	own := r.latest(m.to, VoteCountsAnnex)
+	behind := m.log.end().before(own.end()) && !r.without(CompareLogs)
 	outdated := m.log.end().before(c.reported) && !r.without(MapOutlivesCopy)
 	if taken || behind || outdated || !c.mayVote() {
 		r.sync(m.to)

@@ -149,5 +149,26 @@ const (
 	// StandInAppliesOtherLog: and as much as the other copy's log holds.
 	StandInAppliesOtherLog
 
+	// AnnexBeginsOnWholeLogs: an annex begins only after an entry that was committed without any annex.
+	AnnexBeginsOnWholeLogs
+	// AnnexOnlyAcrossAGap: and only if its copy's log lacks that entry.
+	AnnexOnlyAcrossAGap
+	// AnnexNeverGoesBack: a new annex replaces only one that began earlier.
+	AnnexNeverGoesBack
+	// AnnexStaysUntilWhole: an annex is dropped only once a majority's logs have reached its end.
+	AnnexStaysUntilWhole
+	// AnnexCommitsNoChange: it counts toward no commit while the voters are changing.
+	AnnexCommitsNoChange
+	// AnnexBarsStanding: a copy whose annex is ahead of its log is no candidate.
+	AnnexBarsStanding
+	// VoteCountsAnnex: it grants only a candidate whose log ends at or after the annex.
+	VoteCountsAnnex
+	// LogEndCountsAnnex: it tells a stand-in where the annex ends.
+	LogEndCountsAnnex
+	// QuorumWithoutAnnex: it takes no other part in quorum reads.
+	QuorumWithoutAnnex
+	// RelayOnlyForward: a copy takes another's annex into its log only if that ends later.
+	RelayOnlyForward
+
 	endOfGuards
 )

@@ -19,6 +19,9 @@ const (
 	deposit
 	askLogEnd
 	logEnd
+	annexEntries
+	annexAck
+	relay
 )
 
 var kindNames = [...]string{
@@ -26,6 +29,7 @@ var kindNames = [...]string{
 	heartbeat: "heartbeat", support: "answer to a heartbeat", release: "release",
 	probe: "probe", probeReply: "reply to a probe", level: "quorum request", levelReply: "quorum reply", deposit: "receipt",
 	askLogEnd: "request for the log's end", logEnd: "end of the log",
+	annexEntries: "entries for an annex", annexAck: "acknowledgement of an annex", relay: "relay",
 }
 
 // message carries the sender's whole log where the product sends a part of it,
@@ -39,7 +43,7 @@ type message struct {
 	log          log
 	commit       uint8
 	// flag is set on a release to the successor and on its requests for votes, on
-	// a primary's reply to a probe, and on a heartbeat that was sent under a lease.
+	// a primary's reply to a probe, on a heartbeat that was sent under a lease, and on entries whose commit is in a majority's logs.
 	flag bool
 	// revocable is set on a heartbeat that asks for no promise, and on its answer. reads says that the primary had read its state up to commit.
 	revocable, reads bool
@@ -47,6 +51,8 @@ type message struct {
 	// restarted since.
 	hasty, outlived bool
 	token           uint8 // a receipt
+	// through is the last entry that a relay carries.
+	through uint8
 	// owed is seen only by the checker: what had been shown when a read began.
 	owed uint8
 }
@@ -109,7 +115,7 @@ func (r *run) receive(m message) {
 		r.onDeposit(m)
 		return
 	case m.kind == askLogEnd:
-		r.reply(m, message{kind: logEnd, log: c.log, owed: m.owed})
+		r.reply(m, message{kind: logEnd, log: r.latest(m.to, LogEndCountsAnnex), owed: m.owed})
 		return
 	case m.kind == logEnd:
 		r.onLogEnd(m)
@@ -149,6 +155,12 @@ func (r *run) receive(m message) {
 		r.onLevel(m)
 	case levelReply:
 		r.onLevelReply(m)
+	case annexEntries:
+		r.onAnnexEntries(m)
+	case annexAck:
+		r.onAnnexAck(m)
+	case relay:
+		r.onRelay(m)
 	}
 }
 

@@ -16,6 +16,8 @@ var (
 // The two secondaries of the first state are alike, so one stands for both.
 const thePrimary, aSecondary set = 1 << 0, 1 << 2
 
+const everyCopy set = 1<<maxNodes - 1
+
 // Each scenario spends its states on a few kinds of trouble at once.
 var scenarios = []struct {
 	name   string
@@ -36,7 +38,24 @@ var scenarios = []struct {
 	{"swaps", false, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Replaced: thePrimary | aSecondary})},
 	{"quorum reads", false, three(Bounds{Epochs: 2, Entries: 3, Crashes: 1, QuorumReads: true})},
 	{"stand-ins", false, three(Bounds{Epochs: 2, Entries: 3, StandIns: true, QuorumReads: true})},
+	{"annexes", false, three(Bounds{Epochs: 2, Entries: 3, Annexes: everyCopy})},
 
+	{"annexes with four entries", true, three(Bounds{Epochs: 2, Entries: 4, Annexes: everyCopy})},
+	{"annexes with more elections", true, three(Bounds{Epochs: 3, Entries: 4, Annexes: everyCopy})},
+	{"annexes with more entries", true, three(Bounds{Epochs: 2, Entries: 5, Annexes: everyCopy})},
+	{"annexes with a crash", true, three(Bounds{Epochs: 2, Entries: 4, Crashes: 1, Annexes: everyCopy})},
+	{"annexes with a hasty election", true, three(Bounds{Epochs: 2, Entries: 3, Crashes: 1, Hasty: true, Annexes: everyCopy})},
+	{"annexes with a delay", true, three(Bounds{Epochs: 2, Entries: 3, Delays: 1, Annexes: everyCopy})},
+	{"annexes with a lost disk", true, three(Bounds{Epochs: 2, Entries: 3, Losses: 1, Annexes: everyCopy})},
+	{"annexes with a lost disk and four entries", true, three(Bounds{Epochs: 2, Entries: 4, Losses: 1, Annexes: aSecondary})},
+	{"annexes with a power cut", true, three(Bounds{Epochs: 2, Entries: 3, Reboots: 2, Annexes: aSecondary})},
+	{"annexes with leases", true, three(Bounds{Epochs: 2, Entries: 3, Leases: true, Revocable: true, Annexes: everyCopy})},
+	{"annexes with stand-ins", true, three(Bounds{Epochs: 2, Entries: 4, StandIns: true, QuorumReads: true, Annexes: everyCopy})},
+	{"annexes with membership", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Annexes: everyCopy})},
+	{"annexes with two changes", true, four(Bounds{Epochs: 1, Entries: 4, Changes: 2, Annexes: everyCopy})},
+	{"annexes with a swap", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Replaced: thePrimary | aSecondary, Annexes: everyCopy})},
+	{"annexes with two voters", true, three(Bounds{Fewest: 2, Epochs: 2, Entries: 4, Changes: 2, Annexes: everyCopy})},
+	{"annexes among five voters", true, Bounds{Nodes: 5, Voters: 5, Epochs: 2, Entries: 3, Annexes: aSecondary}},
 	{"more elections", true, three(Bounds{Epochs: 4, Entries: 4, Crashes: 1})},
 	{"elections with a delay", true, three(Bounds{Epochs: 3, Entries: 3, Crashes: 1, Delays: 1})},
 	{"hasty elections with a delay", true, three(Bounds{Epochs: 2, Entries: 3, Crashes: 1, Delays: 1, Hasty: true})},
@@ -212,6 +231,16 @@ var needs = []struct {
 	{"log-end-is-majority", LogEndIsMajority, four(Bounds{Epochs: 1, Entries: 2, StandIns: true})},
 	{"stand-in-applies-its-log", StandInAppliesItsLog, three(Bounds{Epochs: 1, Entries: 2, StandIns: true})},
 	{"stand-in-applies-other-log", StandInAppliesOtherLog, three(Bounds{Epochs: 1, Entries: 2, StandIns: true})},
+	{"annex-begins-on-whole-logs", AnnexBeginsOnWholeLogs, three(Bounds{Epochs: 1, Entries: 4, Annexes: everyCopy})},
+	{"annex-only-across-a-gap", AnnexOnlyAcrossAGap, three(Bounds{Epochs: 1, Entries: 3, Annexes: everyCopy})},
+	{"annex-never-goes-back", AnnexNeverGoesBack, three(Bounds{Epochs: 1, Entries: 4, Annexes: everyCopy})},
+	{"annex-stays-until-whole", AnnexStaysUntilWhole, three(Bounds{Epochs: 1, Entries: 3, Annexes: everyCopy})},
+	{"annex-commits-no-change", AnnexCommitsNoChange, four(Bounds{Epochs: 1, Entries: 4, Changes: 2, Annexes: everyCopy})},
+	{"annex-bars-standing", AnnexBarsStanding, three(Bounds{Epochs: 2, Entries: 3, Annexes: everyCopy})},
+	{"vote-counts-annex", VoteCountsAnnex, three(Bounds{Epochs: 2, Entries: 3, Annexes: everyCopy})},
+	{"log-end-counts-annex", LogEndCountsAnnex, three(Bounds{Epochs: 1, Entries: 3, StandIns: true, Annexes: everyCopy})},
+	{"quorum-without-annex", QuorumWithoutAnnex, three(Bounds{Epochs: 1, Entries: 3, QuorumReads: true, Annexes: everyCopy})},
+	{"relay-only-forward", RelayOnlyForward, three(Bounds{Epochs: 2, Entries: 3, Crashes: 1, Annexes: everyCopy})},
 }
 
 // TestEveryRuleIsNeeded replays, for each rule, a story that breaks a promise

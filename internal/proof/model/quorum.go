@@ -3,14 +3,16 @@ package model
 // askQuorum has a read arrive at a secondary, which trades log tails with another copy.
 func (r *run) askQuorum(n, other node) bool {
 	c := &r.copies[n]
-	if !r.QuorumReads || n == other || c.role == primary || !r.mayLevel(c.trust) {
+	if !r.QuorumReads || n == other || c.role == primary || !r.mayLevel(c) {
 		return false
 	}
 	r.send(n, other, message{kind: level, log: c.log, owed: r.shown})
 	return true
 }
 
-func (r *run) mayLevel(t trust) bool { return t == trusted || r.without(QuorumTrusted) }
+func (r *run) mayLevel(c *replica) bool {
+	return (c.trust == trusted || r.without(QuorumTrusted)) && (!c.isAheadInAnnex() || r.without(QuorumWithoutAnnex))
+}
 
 // acceptTail makes the receiver's log the later of the two, and reports whether
 // that ends in an entry of its epoch.
@@ -27,7 +29,7 @@ func (r *run) acceptTail(m message) bool {
 }
 
 func (r *run) onLevel(m message) {
-	if c := &r.copies[m.to]; r.acceptTail(m) && r.mayLevel(c.trust) {
+	if c := &r.copies[m.to]; r.acceptTail(m) && r.mayLevel(c) {
 		r.reply(m, message{kind: levelReply, log: c.log, owed: m.owed})
 	}
 }
@@ -53,6 +55,9 @@ func (r *run) onLevelReply(m message) {
 	c.levelled, c.levelledTo, c.levelledOwed = 0, 0, 0
 	r.say("%s answers as a quorum up to %d", m.to, end)
 	r.commit(m.to, min(end, c.log.length))
+	if r.Annexes != 0 {
+		c.wholeCommit = max(c.wholeCommit, min(end, c.log.length))
+	}
 	if c.commit < owed {
 		r.fail("a quorum read lacks an acknowledged write")
 	}
@@ -83,7 +88,7 @@ func (r *run) onLogEnd(m message) {
 	if c.role == primary && m.log.end().epoch() == c.epoch {
 		other = 0
 	}
-	answers := c.trust == trusted && (m.trust == trusted || r.without(LogEndIsTrusted)) &&
+	answers := c.trust == trusted && !c.isAheadInAnnex() && (m.trust == trusted || r.without(LogEndIsTrusted)) &&
 		(c.commit >= own || r.without(StandInAppliesItsLog)) &&
 		(c.commit >= other || r.without(StandInAppliesOtherLog)) &&
 		(c.isMajority(only(m.to)|only(m.from)) || r.without(LogEndIsMajority))

@@ -37,6 +37,8 @@ type Bounds struct {
 	OnlyStoppedDisk bool
 	// Vouching lets an operator speak for disks.
 	Vouching bool
+	// Annexes are the copies that may acknowledge later entries while they are behind.
+	Annexes set
 	// Without is the rule that is taken out, if any.
 	Without Guard
 }
@@ -50,6 +52,8 @@ var actions = []struct {
 	{false, (*run).write},
 	{false, (*run).finishSync},
 	{true, (*run).replicate},
+	{true, (*run).sendForAnnex},
+	{true, (*run).relay},
 	{false, (*run).stand},
 	{true, (*run).askForVote},
 	{false, (*run).resign},
@@ -144,6 +148,9 @@ func (r *run) successors(from *state, visit func() bool) {
 					}
 					if r.Leases {
 						r.checkPrimaryReads()
+					}
+					if r.Annexes != 0 {
+						r.checkAnnexes()
 					}
 					if (r.violation != "" || r.state != *from) && !visit() {
 						return

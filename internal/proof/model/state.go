@@ -3,8 +3,8 @@
 //
 // It restates the rules of internal/replica in a form small enough to exhaust:
 // commit, fencing, promotion, leases, secondary reads, suspect disks, changes of
-// membership, receipts and quorum reads. Each rule has a [Guard] that can be taken out,
-// to show that the checker notices and that the rule is needed.
+// membership, receipts, annexes and quorum reads. Each rule has a [Guard] that can be
+// taken out, to show that the checker notices and that the rule is needed.
 //
 // A message arrives at once, is lost, or is delayed. [Bounds.Delays] limits how
 // many are delayed in one run; such a message may arrive at any later moment,
@@ -128,6 +128,9 @@ type replica struct {
 	log    log
 	trust  trust
 	commit uint8
+	// wholeCommit is an index up to which the log is known to be committed without any annex.
+	wholeCommit uint8
+	annex       annex
 	// restored is seen only by the checker and the operator: the disk is old, and nothing shows it.
 	restored bool
 	// onDisk and synced are what outlives a crash of ballot and log.
@@ -168,6 +171,8 @@ type term struct {
 	hasty bool
 	// match is how far each trusted copy has fsynced the primary's log.
 	match [maxNodes]uint8
+	// annexMatch is the same for its annex.
+	annexMatch [maxNodes]uint8
 	// support holds the copies whose answers to heartbeats still count toward the lease.
 	support set
 	// levelled is a copy that has replied to a quorum request, and is no majority with this one. It has fsynced up to

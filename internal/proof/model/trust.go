@@ -46,6 +46,10 @@ func (r *run) loseDisk(n, _ node) bool {
 	r.used.losses++
 	c.synced = uint8(r.choose(int(c.synced) + 1))
 	c.onDisk = ballot{epoch: c.log.entries[c.synced].epoch()}
+	if c.annex.base != 0 && r.either() {
+		c.annex = annex{}
+	}
+	c.onDisk.epoch = max(c.onDisk.epoch, c.annex.log.end().epoch())
 	c.receipt = receipt{}
 	r.forgetPeers(n)
 	r.say("%s restarts on a disk with %d entries", n, c.synced)
@@ -82,7 +86,7 @@ func (r *run) restart(n node, found trust) {
 	c := &r.copies[n]
 	*c = replica{
 		ballot: c.onDisk, onDisk: c.onDisk, log: c.log.prefix(c.synced), synced: c.synced, commit: min(c.synced, 1),
-		trust: max(c.trust, found), incarnations: c.incarnations, reported: c.reported, restored: c.restored, receipt: c.receipt,
+		trust: max(c.trust, found), incarnations: c.incarnations, reported: c.reported, restored: c.restored, receipt: c.receipt, annex: c.annex,
 		starting: r.Leases && !r.without(WaitAfterRestart),
 	}
 	r.outliveVotesFor(n)
@@ -116,7 +120,7 @@ func (r *run) checkIncarnation(m message) bool {
 	for n := range node(r.Nodes) {
 		told := m.kind == voteReply && (m.log.end().voters().has(n) || !r.without(VotesTellIncarnations))
 		if n != m.to && (n == m.from || told) && m.incarnations[n] > c.incarnations[n] {
-			c.incarnations[n], c.match[n] = m.incarnations[n], 0
+			c.incarnations[n], c.match[n], c.annexMatch[n] = m.incarnations[n], 0, 0
 			for _, heardFrom := range []*set{&c.votes, &c.trustedVotes, &c.replied, &c.repliedTrusted, &c.repliedWentBack} {
 				*heardFrom &^= only(n)
 			}
