@@ -38,7 +38,7 @@ unpaced if commits are waiting.
 The middle row was our mistake. In the 100 ms before the decision, each shard had already queued its window of 1 MiB,
 which was nearly half of the tail.
 
-Checks on the shards that lost their primary fail during this wait. There is no majority that knows the answer.
+Checks on the shards that lost their primary fail during this wait. There is no majority that knows the answer. [An annex](an-annex-for-new-entries.md) has since ended the wait.
 
 ## The restart
 

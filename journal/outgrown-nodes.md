@@ -35,5 +35,5 @@ A node also loads all its own checkpoints at its start, whatever its budget.
 
 Under rules 7 nothing is set aside, since [no primary would tell its size](bugs/an-outgrown-node-stops-a-mixed-cluster.md).
 
-Beside an outgrown node, one more failure can leave a shard with no primary. If the logs were trimmed, the outgrown copy can acknowledge the new primary's first entry only after it has loaded a checkpoint that doesn't fit.
-With `--log-tail 64MiB`, a tester saw 7 and 3 of 24 `primary_only` reads still fail after 35 s. Release 1bcdac62 answered them, by taking the memory. A cure needs a copy that logs with no state at all, which wasn't built.
+At first, one more failure beside an outgrown node could leave a shard with no primary. If the logs were trimmed, the outgrown copy could acknowledge the new primary's first entry only after loading a checkpoint that didn't fit.
+With `--log-tail 64MiB`, a tester saw 7 and 3 of 24 `primary_only` reads still fail after 35 s. Release 1bcdac62 answered them, by taking the memory. [An annex](an-annex-for-new-entries.md) now takes that entry.

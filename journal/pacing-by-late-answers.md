@@ -130,7 +130,7 @@ That came after the commit of the release's other figures. We took it all the sa
 **The floor.** Loading and applying take 47 core-seconds with the patch, which is 5.9 s on eight cores, or 8.1 s with the rest. A fifth of that work is the search of the index of keys, which a loader doesn't prefetch.
 The 4 GB also need 3.2 s on a link of 10 Gbit/s, and 4 s on a disk that writes 1 GB/s. Neither was in these runs. So 10 s is within reach for 5 GB, but not for much more.
 
-A constant time needs a secondary that acknowledges entries before it has the state. Those entries would be of use only together with another node's state, so losing the primary meanwhile would stop a shard that today recovers once the third copy is back. That needs new rules for elections and recoveries, and wasn't built.
+A constant time needs a secondary that acknowledges entries before it has the state. Those entries would be of use only together with another node's state, so losing the primary meanwhile would stop a shard that today recovers once the third copy is back. That needs new rules for elections and recoveries, which [came later](an-annex-for-new-entries.md).
 
 ## Not built
 

@@ -7,6 +7,8 @@ type Saved struct {
 	Ballot Ballot
 	// Log begins at the checkpoint that the state machine was loaded from.
 	Log *Log
+	// Annex is nil unless the copy has one.
+	Annex *Log
 	// Commit is an index known to be committed. It may be too low.
 	Commit Index
 	// Bootstrap says that the cluster was created just now, so no lease can be running.
@@ -27,6 +29,11 @@ type Copy struct {
 	checkpoint, applied, commit, stored Index
 	// unstored says that entries were saved since the last Stored note was queued.
 	unstored bool
+	// wholeCommit <= commit is an index that is known to be committed without any annex.
+	wholeCommit Index
+	// annex is nil unless the copy has acknowledged entries that its log has yet to reach. It is offered to no peer before relayingUntil.
+	annex         *Log
+	relayingUntil Instant
 
 	// primary is this epoch's primary, if it is known and hasn't released the epoch.
 	primary NodeID
@@ -62,7 +69,7 @@ type Copy struct {
 func New(env Env, self NodeID, group shardmap.ShardID, place shardmap.Shard, saved Saved) *Copy {
 	log := saved.Log
 	c := &Copy{
-		env: env, self: self, group: group, place: place, ballot: saved.Ballot, log: log,
+		env: env, self: self, group: group, place: place, ballot: saved.Ballot, log: log, annex: saved.Annex,
 		checkpoint: log.base, applied: log.base, stored: log.last(),
 		commit: min(max(saved.Commit, log.base), log.last()),
 	}
@@ -123,7 +130,7 @@ func (c *Copy) Step(m *Message) {
 		c.onProbeReply(m)
 	case m.Epoch == c.ballot.Epoch:
 		c.stepInEpoch(m)
-	case m.Kind == Append || m.Kind == Offer:
+	case m.Kind.IsAppend() || m.Kind == Offer || m.Kind == Relay:
 		c.fence(m.From)
 	case m.Kind == Level:
 		c.fence(m.From)
@@ -150,6 +157,14 @@ func (c *Copy) stepInEpoch(m *Message) {
 		c.onLevel(m)
 	case LevelReply:
 		c.onLevelReply(m)
+	case Annex:
+		c.onAnnex(m)
+	case AnnexAck:
+		c.onAnnexAck(m)
+	case Relay:
+		c.onRelay(m)
+	case RelayReply:
+		c.onRelayReply(m)
 	}
 }
 
@@ -172,6 +187,7 @@ func (c *Copy) Flush() {
 		c.lead.lastCall = false
 		c.replicate()
 	} else {
+		c.dropPassedAnnex()
 		c.countVotes()
 	}
 	c.startLevelling()

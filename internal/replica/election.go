@@ -96,7 +96,7 @@ func (c *Copy) awaitElection() {
 }
 
 func (c *Copy) mayStand() bool {
-	return c.Replayed() && c.mayVote() && c.wantsElection() && c.log.membership().has(c.self) && !c.log.end().Before(c.reported()) && c.env.Health(c.self).Fit
+	return c.annex == nil && c.Replayed() && c.mayVote() && c.wantsElection() && c.log.membership().has(c.self) && !c.log.end().Before(c.reported()) && c.env.Health(c.self).Fit
 }
 
 func (c *Copy) tickElection() {
@@ -129,6 +129,9 @@ func (c *Copy) electEarly() {
 func (c *Copy) poll() {
 	e := &c.election
 	e.standAt = c.env.Now() + pollRetry + c.jitter(pollRetry)
+	if c.annex != nil {
+		c.offerAnnex()
+	}
 	if !c.mayStand() {
 		return
 	}
@@ -142,7 +145,8 @@ func (c *Copy) poll() {
 }
 
 func (c *Copy) wouldBack(m *Message) bool {
-	return c.mayVote() && !m.End.Before(c.log.end()) && !m.End.Before(c.reported())
+	_, annexEnd := c.Annex()
+	return c.mayVote() && !m.End.Before(c.log.end()) && !m.End.Before(annexEnd) && !m.End.Before(c.reported())
 }
 
 func (c *Copy) onPoll(m *Message) {
@@ -165,7 +169,7 @@ func (c *Copy) onPoll(m *Message) {
 	} else if c.hasGrantedRevocably() {
 		c.election.refused = &Message{Kind: Poll, From: m.From, Epoch: m.Epoch, End: m.End}
 	}
-	c.send(m.From, &Message{Kind: PollReply, Refused: !yes, Nonce: uint64(m.Epoch), End: c.log.end()})
+	c.send(m.From, &Message{Kind: PollReply, Refused: !yes, Nonce: uint64(m.Epoch), End: c.end()})
 }
 
 func (c *Copy) onPollReply(m *Message) {
@@ -209,7 +213,7 @@ func (c *Copy) stand(released bool) {
 }
 
 func (c *Copy) onVote(m *Message) {
-	if m.Epoch == c.election.backedEarly && c.ballot.Vote == 0 && c.primary == 0 && m.End.Before(c.log.end()) {
+	if m.Epoch == c.election.backedEarly && c.ballot.Vote == 0 && c.primary == 0 && m.End.Before(c.end()) {
 		// The old primary has sent more entries since the poll. The candidate has deposed it, and can't win.
 		c.poll()
 	}
@@ -251,5 +255,6 @@ func (c *Copy) countVotes() {
 func (c *Copy) Recover(above Epoch, first []byte) {
 	epoch := Epoch(max(above, c.ballot.Epoch).Branch()+1) * branchSpan
 	c.enter(Ballot{Epoch: epoch, Vote: c.self, Trust: c.ballot.Trust})
+	c.dropAnnex()
 	c.promote(Membership{Voters: []NodeID{c.self}}, first)
 }

@@ -72,7 +72,7 @@ func ReadBase(r *varint.Reader) Base {
 
 // Append encodes the message without its sender and receiver. No entry may be evicted.
 func (m *Message) Append(dst []byte) []byte {
-	flags := varint.Flags(m.Refused, m.Released, m.Leads, m.Membership != nil, m.Token != 0, m.HasEnd)
+	flags := varint.Flags(m.Refused, m.Released, m.Leads, m.Membership != nil, m.Token != 0, m.HasEnd, m.IsWhole)
 	dst = varint.Append(dst, uint64(m.Kind), uint64(m.Group), flags, uint64(m.Trust), uint64(m.Successor),
 		uint64(m.Epoch), uint64(m.Commit), m.Nonce, uint64(len(m.Entries)))
 	dst = m.End.Append(m.Prev.Append(dst))
@@ -95,7 +95,7 @@ func (m *Message) Append(dst []byte) []byte {
 func (m *Message) Read(r *varint.Reader, pool []Entry) []Entry {
 	var hasMembership, hasToken bool
 	m.Kind, m.Group = Kind(r.AtMost(uint64(Stored-1))), ReadGroup(r)
-	r.Flags(&m.Refused, &m.Released, &m.Leads, &hasMembership, &hasToken, &m.HasEnd)
+	r.Flags(&m.Refused, &m.Released, &m.Leads, &hasMembership, &hasToken, &m.HasEnd, &m.IsWhole)
 	m.Trust, m.Successor = Trust(r.AtMost(uint64(Trusted))), ReadNodeID(r)
 	m.Epoch, m.Commit, m.Nonce = Epoch(r.Uvarint()), Index(r.Uvarint()), r.Uvarint()
 	count := r.Count()

@@ -13,7 +13,9 @@ func (c *Copy) onAppend(m *Message) {
 	}
 	c.pagesFrom = 0
 	c.learnOrigin(m)
-	c.learnCommit(m.Commit)
+	if c.learnCommit(m.Commit); m.IsWhole {
+		c.learnWholeCommit(m.Commit)
+	}
 	c.acknowledge(m.From, end)
 }
 
@@ -87,7 +89,7 @@ func (c *Copy) Reload(b Base, save func(dropLog bool)) bool {
 	save(false)
 	c.log.compact(b.Index)
 	stored := c.stored
-	*c = *New(c.env, c.self, c.group, c.place, Saved{Ballot: c.ballot, Log: c.log, Commit: c.commit})
+	*c = *New(c.env, c.self, c.group, c.place, Saved{Ballot: c.ballot, Log: c.log, Annex: c.annex, Commit: c.commit})
 	c.stored, c.unstored = stored, true
 	return true
 }

@@ -24,6 +24,8 @@ type leadership struct {
 	votersSince Instant
 	// awaitsRoom is set while full disks keep the last entries from committing.
 	awaitsRoom bool
+	// countsAnnexes is set once a follower has acknowledged entries in its annex.
+	countsAnnexes bool
 
 	// successor is set while the primary drains its log to hand over.
 	successor                       NodeID
@@ -68,10 +70,12 @@ type follower struct {
 	probedAt, resendAt, advancedAt Instant
 	// supportedAt is when the primary sent the last heartbeat that this follower has answered with a lease grant.
 	supportedAt Instant
+	annex       annexStream
 }
 
 func (f *follower) restart(last Index) {
 	f.pace, f.match, f.trustedMatch, f.sent, f.trusted, f.resendAt = searching, 0, 0, last, false, 0
+	f.annex = annexStream{}
 }
 
 func (l *leadership) follower(id NodeID) *follower {
@@ -143,6 +147,7 @@ func (c *Copy) Propose(data []byte, buffer *refcount.Buffer, rewind bool) (Posit
 func (c *Copy) replicate() {
 	now := c.env.Now()
 	for _, f := range c.lead.followers {
+		c.feedAnnex(f)
 		awaitsAck := f.pace == streaming && f.sent == c.log.last() && now < f.resendAt
 		// A dead node is sent nothing, so that it costs no memory or disk reads.
 		if f.trustedMatch == c.log.last() && f.pace == streaming || awaitsAck || !c.env.Health(f.id).Alive || c.leavesOut(f) {
@@ -179,7 +184,7 @@ func (c *Copy) sendEntries(f *follower, limit uint64) Index {
 	entries := c.log.appendEntries(c.lead.sending, f.sent, c.log.last(), limit)
 	// Commit is the applied index, so that no secondary shows a write before the primary does.
 	c.send(f.id, &Message{
-		Kind: Append, Prev: c.log.position(f.sent), Entries: entries, Commit: c.applied,
+		Kind: Append, Prev: c.log.position(f.sent), Entries: entries, Commit: c.applied, IsWhole: c.isAppliedWhole(),
 		End: Position{Index: c.origin.Start}, Nonce: uint64(c.origin.ID),
 	})
 	c.lead.sending = slices.Delete(entries, 0, len(entries))
@@ -232,6 +237,10 @@ func (c *Copy) advanceCommit() {
 		return
 	}
 	i := majorityValue(c, c.stored, func(f *follower) Index { return f.trustedMatch })
+	if i > c.lead.inherited {
+		c.wholeCommit = max(c.wholeCommit, i)
+	}
+	i = max(i, c.reachedWithAnnexes())
 	if i > c.commit && c.log.slot(i).epoch == c.ballot.Epoch {
 		c.commit, c.lead.movedAt = i, c.env.Now()
 	}

@@ -58,7 +58,7 @@ func (c *Copy) Claim(to NodeID) (Claim, bool) {
 		return Claim{}, false
 	}
 	l, now := c.lead, c.env.Now()
-	claim := Claim{Group: c.group, Epoch: c.ballot.Epoch, Applied: c.applied, Commit: c.commit}
+	claim := Claim{Group: c.group, Epoch: c.ballot.Epoch, Applied: c.applied, Commit: c.commit, IsWhole: c.isAppliedWhole()}
 	if claim.Revocable = c.env.ConfirmsAnswers() && !c.hasOverThreeVoters(); claim.Revocable {
 		l.revocableAt = now
 	}
@@ -87,7 +87,9 @@ func (c *Copy) OnClaim(from NodeID, claim Claim, askedAt Instant) bool {
 		c.promisedUntil = 0 // the successor serves, and relies on the handover's promise no more
 	}
 	c.follow(from)
-	c.learnCommit(claim.Applied)
+	if c.learnCommit(claim.Applied); claim.IsWhole {
+		c.learnWholeCommit(claim.Applied)
+	}
 	if claim.Leased && askedAt != 0 && c.trusted() {
 		c.fresh.expect(askedAt, claim.Commit, c.applied)
 	}

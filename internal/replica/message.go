@@ -45,16 +45,30 @@ const (
 	// AskPledge comes only from a stand-in of version 6. It gets no Pledge, and so uses tail exchanges.
 	AskPledge
 	Pledge
+	// Annex carries Entries that follow Prev, for the receiver's annex. With IsWhole, one may begin after Prev. It needs RulesV8, as the next three do.
+	Annex
+	// AnnexAck is Ack for an annex.
+	AnnexAck
+	// Relay carries Entries that follow Prev in the sender's annex, which ends at End.
+	Relay
+	// RelayReply asks for more. The sender's log ends at End, and equals the annex up to Commit.
+	RelayReply
 	// Stored is a copy's message to itself that its log is fsynced up to End.
 	Stored
 )
 
 var kindNames = [...]string{
 	"no kind", "Append", "Ack", "Poll", "PollReply", "Vote", "VoteReply", "Release", "Offer", "Probe", "ProbeReply", "Level", "LevelReply",
-	"Leave", "Dismiss", "Deposit", "DepositReply", "Notice", "AskPledge", "Pledge", "Stored",
+	"Leave", "Dismiss", "Deposit", "DepositReply", "Notice", "AskPledge", "Pledge", "Annex", "AnnexAck", "Relay", "RelayReply", "Stored",
 }
 
 func (k Kind) String() string { return kindNames[k] }
+
+// IsAppend reports whether a kind brings a primary's entries.
+func (k Kind) IsAppend() bool { return k == Append || k == Annex }
+
+// IsAck reports whether a kind is the reply to those.
+func (k Kind) IsAck() bool { return k == Ack || k == AnnexAck }
 
 // Message is what copies of one group tell each other. Any may be lost,
 // delayed, repeated or reordered.
@@ -69,7 +83,9 @@ type Message struct {
 	// Leads says that the sender is the primary of Epoch.
 	Leads bool
 	// HasEnd says that a LevelReply's End is where the sender's log ends, even if it is Refused or of another epoch.
-	HasEnd    bool
+	HasEnd bool
+	// IsWhole says that an Append's Commit, or an Annex's Prev, is committed without any annex.
+	IsWhole   bool
 	Successor NodeID
 
 	Epoch      Epoch
@@ -88,6 +104,8 @@ type Claim struct {
 	Epoch Epoch
 	// Applied is the index up to which secondaries may apply.
 	Applied Index
+	// IsWhole says that Applied is committed without any annex.
+	IsWhole bool
 	// With Leased, Commit covers every acknowledged write, if the receiver is trusted and still in Epoch.
 	Commit Index
 	Leased bool

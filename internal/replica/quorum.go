@@ -53,7 +53,7 @@ func (c *Copy) AskQuorum() Ticket {
 
 func (c *Copy) startLevelling() {
 	q := &c.quorum
-	if q.asking || q.wanted <= q.started || !c.trusted() {
+	if q.asking || q.wanted <= q.started || !c.trusted() || c.annex != nil {
 		return
 	}
 	q.started++
@@ -136,7 +136,7 @@ func (c *Copy) onLevel(m *Message) {
 	if m.Nonce == 0 || !c.trusted() {
 		return
 	}
-	if !level {
+	if !level || c.annex != nil {
 		c.tellLogEnd(m)
 		return
 	}
@@ -156,7 +156,7 @@ func (c *Copy) onLevel(m *Message) {
 // tellLogEnd is the reply of a copy that can't say that it has fsynced the sender's tail.
 func (c *Copy) tellLogEnd(level *Message) {
 	if level.Nonce != 0 {
-		c.send(level.From, &Message{Kind: LevelReply, Nonce: level.Nonce, Refused: true, Commit: c.verified(), End: c.log.end(), HasEnd: true})
+		c.send(level.From, &Message{Kind: LevelReply, Nonce: level.Nonce, Refused: true, Commit: c.verified(), End: c.end(), HasEnd: true})
 	}
 }
 
@@ -243,6 +243,7 @@ func (c *Copy) commitLevelled() {
 		return
 	}
 	c.commit = max(c.commit, q.level)
+	c.wholeCommit = max(c.wholeCommit, q.level)
 	c.endExchange(q.level)
 }
 

@@ -71,7 +71,7 @@ func (c *Copy) RenewHandoverPromise(from NodeID) (Epoch, bool) {
 func (c *Copy) succeed(m *Message) {
 	overlapEnd := c.env.Now() + overlapTime + overlapMargin
 	c.holdUntil = max(c.holdUntil, overlapEnd)
-	if !c.trusted() {
+	if !c.trusted() || c.annex != nil {
 		c.deferStanding(electionWait)
 		return
 	}

@@ -8,7 +8,7 @@
 //     committed in an earlier epoch (election.go).
 //  2. An entry is committed once it, or a later entry, is fsynced on a majority
 //     of trusted voters during the epoch that the later entry bears (lead.go,
-//     quorum.go). Only committed entries are applied.
+//     quorum.go), in their logs or annexes (annex.go). Only committed entries are applied.
 //  3. No epoch begins while an earlier primary's binding lease runs (lease.go),
 //     and nothing commits while either side of a handover answers
 //     (succession.go).
@@ -221,6 +221,15 @@ type Env interface {
 	PrefersPages(backlog uint64) bool
 	// RequestCheckpoint asks for a new checkpoint. The node later calls Checkpointed or CheckpointFailed.
 	RequestCheckpoint()
+
+	// UsesAnnexes reports whether all nodes know of annexes.
+	UsesAnnexes() bool
+	// MayExtendAnnex reports whether the disk has room for more of an annex whose first entry is at the address.
+	MayExtendAnnex(from Address) bool
+	// SaveAnnex begins an empty annex after a position, in place of any other. The zero position leaves none.
+	SaveAnnex(base Position)
+	// SaveAnnexEntry is SaveEntry for the annex.
+	SaveAnnexEntry(Entry) Address
 }
 
 // Timing of the protocol. Safety depends only on the first five.

@@ -24,7 +24,7 @@ type View struct {
 	FreshAsOf Instant
 	// Confirmed is the last tail exchange whose entries are applied.
 	Confirmed Ticket
-	// CanExchange is set on a trusted copy that is a voter in every membership that may be in force.
+	// CanExchange is set on a trusted copy that is a voter in every membership that may be in force, and has no annex.
 	CanExchange bool
 	Trusted     bool
 	// CatchesUp is set on a secondary that is new or was away, and has yet to apply what it has missed.
@@ -51,7 +51,7 @@ func (c *Copy) View() View {
 		v.FreshAsOf, v.Confirmed = c.fresh.asOf, c.quorum.confirmed
 		v.InterimFrom, v.InterimUntil = c.interim()
 		v.CatchesUp = c.catchesUp()
-		v.CanExchange = true
+		v.CanExchange = c.annex == nil
 		for _, r := range c.MembershipsInForce() {
 			v.CanExchange = v.CanExchange && r.has(c.self)
 		}

@@ -220,8 +220,8 @@ func (h *Host) Checkpoint(id shardmap.ShardID) (store.Checkpoint, bool) {
 	return store.Checkpoint{}, false
 }
 
-// trim moves the log's floor up to the oldest entry that is still needed. It first saves the incarnations, ballots and checkpoint
-// records again, since their last records may lie below the new floor.
+// trim moves the log's floor up to the oldest entry that is still needed. It first saves the incarnations, ballots, checkpoint
+// records and annexes' bases again, since their last records may lie below the new floor.
 func (h *Host) trim() {
 	if h.isPurging() && h.store.Space().Full {
 		h.noteErasure(h.now.WallMs) // Scrub ends no segment meanwhile
@@ -235,6 +235,9 @@ func (h *Host) trim() {
 			if end-at > 2*tail || overdue && h.overAge(g, stamp) {
 				h.unpin(g)
 			}
+		}
+		if at, ok := g.copy.AnnexPin(); ok {
+			floor = min(floor, at)
 		}
 		// Entries that a live follower still needs, or that a damaged copy has, are kept, up to three times the tail.
 		if at, ok := g.copy.Owed(); ok && end-at < 3*tail {
@@ -255,6 +258,9 @@ func (h *Host) trim() {
 	for _, g := range h.groups {
 		h.store.SaveBallot(g.id, g.copy.Ballot())
 		h.store.SaveCheckpoint(g.checkpoint, false)
+		if base, _ := g.copy.Annex(); base.Index != 0 {
+			h.store.SaveAnnex(g.id, base, false)
+		}
 		g.copy.Trim(floor)
 	}
 	h.store.SaveFloor(floor)

@@ -167,7 +167,7 @@ func (b *Heartbeat) append(dst []byte) []byte {
 	}
 	dst = varint.Append(dst, uint64(len(b.Claims)))
 	for _, c := range b.Claims {
-		dst = varint.Append(dst, uint64(c.Group), uint64(c.Epoch), uint64(c.Applied), uint64(c.Commit), varint.Flags(c.Leased, c.RefusingWrites, c.Revocable))
+		dst = varint.Append(dst, uint64(c.Group), uint64(c.Epoch), uint64(c.Applied), uint64(c.Commit), varint.Flags(c.Leased, c.RefusingWrites, c.Revocable, c.IsWhole))
 	}
 	if b.Boot != 0 {
 		dst = varint.Append(dst, uint64(b.Boot))
@@ -217,7 +217,7 @@ func readHeartbeat(r *varint.Reader) *Heartbeat {
 		c := &b.Claims[i]
 		c.Group, c.Epoch = replica.ReadGroup(r), replica.Epoch(r.Uvarint())
 		c.Applied, c.Commit = replica.Index(r.Uvarint()), replica.Index(r.Uvarint())
-		r.Flags(&c.Leased, &c.RefusingWrites, &c.Revocable)
+		r.Flags(&c.Leased, &c.RefusingWrites, &c.Revocable, &c.IsWhole)
 	}
 	if hasBoot {
 		b.Boot = wire.Boot(r.Uvarint())

@@ -245,10 +245,10 @@ func (h *Host) Receive(f *Frame) {
 	backlogged := h.diskBacklogged()
 	for i := range f.Messages {
 		m := &f.Messages[i]
-		neverDropped := m.Kind == replica.Ack || m.Kind == replica.Release
+		neverDropped := m.Kind.IsAck() || m.Kind == replica.Release
 		if (!backlogged && h.hasRoomFor(m)) || neverDropped {
 			m.From, m.To = f.From, h.self
-			h.disk.deferSync = f.DeferSync && m.Kind == replica.Append
+			h.disk.deferSync = f.DeferSync && m.Kind.IsAppend()
 			h.deliver(m)
 			h.disk.deferSync = false
 		}
@@ -276,7 +276,7 @@ func (h *Host) deliver(m *replica.Message) {
 	default:
 	}
 	h.moveOn(g)
-	if m.Kind != replica.Append && m.Kind != replica.Ack {
+	if !m.Kind.IsAppend() && !m.Kind.IsAck() {
 		h.touch(g)
 		h.tickSoon()
 		h.requestSync()

@@ -40,7 +40,7 @@ type CopyStatus struct {
 	Trust                       replica.Trust
 	Voters                      []shardmap.NodeID
 	Checkpoint, Applied, Commit replica.Index
-	End                         replica.Position
+	End, AnnexEnd               replica.Position
 	LastStamp                   int64
 	Wait                        replica.Wait
 	WaitsFor                    []shardmap.NodeID
@@ -121,6 +121,7 @@ func (h *Host) CopyStatus(id shardmap.ShardID) (CopyStatus, bool) {
 func (g *group) status() CopyStatus {
 	c := CopyStatus{Group: g.id, View: g.view, Trust: g.copy.Ballot().Trust, Voters: g.copy.NeededVoters(), LastStamp: g.copy.LastStamp()}
 	c.Checkpoint, c.Applied, c.Commit, c.End = g.copy.Indexes()
+	_, c.AnnexEnd = g.copy.Annex()
 	c.Damaged, c.PanicsAt = g.needsReplacing(), g.damage.panicsAt
 	c.Wait, c.WaitsFor = g.copy.Waiting()
 	if membership, ok := g.copy.Unreported(); ok {

@@ -171,6 +171,9 @@ func (s *Store) loadCopies(p *replay, files []checkpoint.Ref, incarnation uint64
 		s.SaveIncarnation(s.config.Self, incarnation)
 		s.SaveBallot(ids[i], state.Copies[i].Saved.Ballot)
 		s.SaveCheckpoint(state.Copies[i].Checkpoint, true)
+		if p.groups[ids[i]].annexBase.Index != 0 {
+			s.SaveAnnex(ids[i], replica.Position{}, true)
+		}
 	}
 	return nil
 }
@@ -184,6 +187,9 @@ func (s *Store) loadCopy(g *replayedGroup, newestSerial uint64) (Copy, error) {
 	if err == nil {
 		var whole bool
 		c.Saved.Log, whole = g.entries.Finish(c.Checkpoint.Base)
+		if whole && g.annexBase.Index != 0 {
+			c.Saved.Annex, whole = g.annex.Finish(replica.Base{Position: g.annexBase})
+		}
 		if whole {
 			return c, nil
 		}
@@ -206,6 +212,7 @@ func (s *Store) loadCopy(g *replayedGroup, newestSerial uint64) (Copy, error) {
 		}
 		c.Saved.Log = replica.NewLog(c.Checkpoint.Base)
 	}
+	c.Saved.Annex = nil
 	c.Saved.Ballot = replica.Ballot{Epoch: max(g.ballot.Epoch, c.Checkpoint.Base.Epoch), Vote: s.config.Self, Trust: replica.WentBack}
 	return c, err
 }

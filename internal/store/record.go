@@ -26,6 +26,8 @@ const (
 	movedRecord
 	receiptRecord
 	stopRecord
+	annexRecord
+	annexEntryRecord
 )
 
 func (s *Store) begin(kind recordKind, numbers ...uint64) []byte {
@@ -46,6 +48,17 @@ func (s *Store) SaveEntry(group shardmap.ShardID, e *replica.Entry, commit repli
 func (s *Store) saveEntry(kind recordKind, group shardmap.ShardID, e *replica.Entry, commit replica.Index) replica.Address {
 	header := s.begin(kind, uint64(group), uint64(e.Epoch), uint64(e.Index), uint64(e.Index-commit), uint64(e.Stamp))
 	return s.save(replica.AppendVoters(header, e.Voters, e.Swap), e.Data)
+}
+
+// SaveAnnexEntry is SaveEntry for the group's annex.
+func (s *Store) SaveAnnexEntry(group shardmap.ShardID, e *replica.Entry) replica.Address {
+	return s.saveEntry(annexEntryRecord, group, e, e.Index)
+}
+
+// SaveAnnex records the position after which the group's annex begins, or zero if it has none. With isNew, the entries of any earlier
+// annex stop counting.
+func (s *Store) SaveAnnex(group shardmap.ShardID, base replica.Position, isNew bool) {
+	s.save(base.Append(s.begin(annexRecord, uint64(group), varint.Flags(isNew))), nil)
 }
 
 // SaveAgain copies a group's last entries to the log's end, and returns their new
@@ -143,7 +156,7 @@ func (s *Store) Fill(group shardmap.ShardID, entries []replica.Entry, buffer []b
 		r := varint.NewReader(grown[len(buffer):])
 		kind, savedGroup := recordKind(r.Uvarint()), replica.ReadGroup(&r)
 		saved, _ := readEntry(&r)
-		holdsEntry := kind == entryRecord || kind == movingRecord
+		holdsEntry := kind == entryRecord || kind == movingRecord || kind == annexEntryRecord
 		if r.Err() != nil || !holdsEntry || savedGroup != group || saved.Position != e.Position {
 			return buffer, fmt.Errorf("entry %d of %v is not at its place in the log", e.Index, group)
 		}

@@ -28,6 +28,9 @@ type replayedGroup struct {
 	commit     replica.Index
 	// moving holds entries that were saved again, until the record that says that they all were.
 	moving []sizedEntry
+	// annexBase is zero if the group has no annex.
+	annexBase replica.Position
+	annex     replica.LogBuilder
 }
 
 type sizedEntry struct {
@@ -63,6 +66,19 @@ func (p *replay) visit(at wal.LSN, record []byte) error {
 			g.entries.Put(e, size)
 			g.commit = max(g.commit, commit)
 		}
+	case annexEntryRecord:
+		g := p.group(replica.ReadGroup(&r))
+		if e, _ := readEntry(&r); r.Err() == nil {
+			e.At = replica.Address(at)
+			g.annex.Put(e, len(e.Data))
+		}
+	case annexRecord:
+		var isNew bool
+		g := p.group(replica.ReadGroup(&r))
+		if r.Flags(&isNew); isNew {
+			g.annex = replica.LogBuilder{}
+		}
+		g.annexBase = replica.ReadPosition(&r)
 	case movedRecord:
 		// Earlier ones are left from a crash, and the first ones may have been trimmed.
 		g := p.group(replica.ReadGroup(&r))

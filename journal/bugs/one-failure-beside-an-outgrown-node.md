@@ -1,6 +1,6 @@
-# Beside an outgrown node, one failure leaves shards with no primary
+# Beside an outgrown node, one failure left shards with no primary
 
-State: open
+State: fixed
 
 Found by an independent tester, in the unreleased change that [sets copies aside](../outgrown-nodes.md).
 
@@ -8,7 +8,7 @@ Found by an independent tester, in the unreleased change that [sets copies aside
 
 **Cause.** A new primary serves once a majority has logged its first entry. The logs no longer hold what n3 has missed, so n3 first needs a checkpoint, and has no memory to load it.
 
-**What a fix needs.** A copy that logs and votes with no state at all. Lifting the bound on the fetch would bring back [the overshoot](a-returning-node-outgrows-its-memory.md).
-Meanwhile the shard waits until n1 is back or replaced, or n3 is restarted with more memory.
+**Fix.** n3 now acknowledges that entry in [an annex](../an-annex-for-new-entries.md), which needs no state. Lifting the bound on the fetch would have brought back [the overshoot](a-returning-node-outgrows-its-memory.md).
+In the tester's script, no read failed from 3 s after the kill on. The shards still refuse events until n1 is back, since only one copy could apply them.
 
-**Test.** None yet. The simulator's fetches never fail for lack of memory.
+**Test.** `TestAShardIsLedBesideAnOutgrownNodeThatCannotLoad`, in the simulator.

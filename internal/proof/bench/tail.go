@@ -76,7 +76,7 @@ func killLaggingNode(c *runner) error {
 	return c.stopLaggingNode(func(cluster *localCluster) error { return cluster.Kill(lagging) })
 }
 
-// allStateLagging starts that node again as the victim dies. Nothing commits until it has fetched every shard.
+// allStateLagging starts that node again as the victim dies. Commits need it while it fetches every shard.
 func allStateLagging(ctx context.Context, c *runner) (*report.Summary, error) {
 	cluster := c.cluster.(*localCluster)
 	return c.afterTail(ctx, "n1 killed, n3 started", func(context.Context, *phase) error {
@@ -85,7 +85,7 @@ func allStateLagging(ctx context.Context, c *runner) (*report.Summary, error) {
 }
 
 // longTailLagging freezes a node while the tail is written, and thaws it as the
-// victim dies. Nothing commits until it has the whole tail.
+// victim dies. Commits need it while it catches up.
 func longTailLagging(ctx context.Context, c *runner) (*report.Summary, error) {
 	if err := c.stopLaggingNode(func(cluster *localCluster) error { return cluster.Signal(lagging, syscall.SIGSTOP) }); err != nil {
 		return nil, err

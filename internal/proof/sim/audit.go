@@ -98,8 +98,11 @@ func (a *audit) sent(from *machine, f *replicaset.Frame) {
 	}
 	for i := range f.Messages {
 		m := &f.Messages[i]
-		if m.Kind == replica.Append && m.Group != catalogID && from.process != nil {
+		if m.Kind.IsAppend() && m.Group != catalogID && from.process != nil {
 			a.noteLogged(from.process, m)
+		}
+		if m.Kind == replica.AnnexAck && !m.Refused || m.Kind == replica.Relay && len(m.Entries) > 0 {
+			a.c.stats["messages: "+m.Kind.String()]++
 		}
 		if m.Kind == replica.ProbeReply && m.Token != 0 {
 			a.c.stats["receipts redeemed"]++

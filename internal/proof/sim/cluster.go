@@ -63,6 +63,8 @@ type shape struct {
 	alsoOverTCP bool
 	// onDisk keeps every object but the counts on disk.
 	onDisk bool
+	// longLoads adds the fault of a copy that takes long to load.
+	longLoads bool
 	// sparesDamaged takes no digest of a copy that is known to be damaged, since that would stop it within a few entries.
 	sparesDamaged bool
 	// ticksAtStart has a node tick before any of its copies has a view, as a real one does.

@@ -38,6 +38,9 @@ func newInjector(c *cluster) *injector {
 	if c.nodes > c.copies && c.chance(0.5) {
 		s.faults = append(s.faults, fault{"move", (*injector).move})
 	}
+	if c.longLoads {
+		s.faults = append(s.faults, fault{"a long load", (*injector).lagBehind})
+	}
 	if len(c.callers.all) > 0 {
 		for _, i := range c.rand.Perm(len(callerFaults))[:pick(c.rand, 0, 1, 3, len(callerFaults))] {
 			s.faults = append(s.faults, callerFaults[i])
@@ -89,7 +92,7 @@ func (s *injector) watch(f *replicaset.Frame) bool {
 
 func isCritical(m replica.Message) bool {
 	switch m.Kind {
-	case replica.Vote, replica.VoteReply, replica.Release, replica.ProbeReply, replica.Offer, replica.Dismiss:
+	case replica.Vote, replica.VoteReply, replica.Release, replica.ProbeReply, replica.Offer, replica.Dismiss, replica.RelayReply:
 		return true
 	}
 	return slices.ContainsFunc(m.Entries, func(e replica.Entry) bool { return e.Voters != nil })

@@ -36,6 +36,8 @@ type machine struct {
 	hasOldMark bool
 	// diskStalled holds up all disk work.
 	diskStalled bool
+	// loadsHeldUp counts the reasons for which its fetches don't end.
+	loadsHeldUp int
 	// failedReads says that reads have failed at some time, though nothing is damaged.
 	failedReads bool
 	memoryFull  bool

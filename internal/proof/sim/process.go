@@ -367,7 +367,7 @@ func (p *process) fetch(f replicaset.Fetch) {
 		if c.chance(c.network.loss) {
 			stream.Truncate(stream.Len() / 2)
 		}
-		p.onDisk(func() {
+		p.afterLoad(func() {
 			checkpoint, machine, err := p.store.Receive(f.Group, &stream, nil)
 			c.logf("%v fetched %v at %v from n%d: %v", p, f.Group, checkpoint.Base.Position, f.From, err)
 			if err == nil {

@@ -20,6 +20,8 @@ const (
 	FirstRealClientsSeed = 2 * FirstDatagramSeed
 	// FirstDiskSeed, added to any of those seeds, keeps most objects on disk.
 	FirstDiskSeed = 10 * FirstDatagramSeed
+	// FirstLongLoadSeed, added to any of those, has other faults strike while a copy loads a checkpoint.
+	FirstLongLoadSeed = 10 * FirstDiskSeed
 
 	catalogID = shardmap.Catalog
 	// refusalLimit is how long writes and reads may be refused.
@@ -34,7 +36,10 @@ const (
 func Run(seed uint64, trace io.Writer) (stats Stats, err error) {
 	source := newSource(seed)
 	s := randomShape(rand.New(source))
-	if s.onDisk, seed = seed >= FirstDiskSeed, seed%FirstDiskSeed; !s.onDisk {
+	if s.longLoads, seed = seed >= FirstLongLoadSeed, seed%FirstLongLoadSeed; s.longLoads {
+		s.logTail = 1 << 10
+	}
+	if s.onDisk, seed = seed >= FirstDiskSeed, seed%FirstDiskSeed; !s.onDisk && !s.longLoads {
 		s = s.withRulesOf(seed)
 	}
 	c := newCluster(source, s, trace)
@@ -42,11 +47,13 @@ func Run(seed uint64, trace io.Writer) (stats Stats, err error) {
 	c.datagrams = seed >= FirstDatagramSeed && (!c.onlyRealClients || seed%2 == 1)
 	return c.stats, c.catch(func() {
 		c.runRandomFaults()
-		switch c.rand.IntN(10) {
-		case 0:
+		switch ending := c.rand.IntN(10); {
+		case ending == 0:
 			c.runLostMajority()
-		case 1:
+		case ending == 1:
 			c.runLostMachine()
+		case c.longLoads:
+			c.runFaultBesideALoad()
 		default:
 			c.runLastingFault()
 		}
@@ -104,6 +111,10 @@ func (c *cluster) runRandomFaults() {
 	c.after(c.between(0, time.Second), s.injectAtRandom)
 	if c.onDisk && c.chance(0.5) {
 		c.after(c.between(time.Second, 3*time.Second), s.damageDataFile)
+	}
+	if c.longLoads {
+		s.lagBehind(s.anyNode())
+		c.run(2 * time.Second)
 	}
 	c.run(c.between(3*time.Second, 10*time.Second))
 

@@ -38,6 +38,12 @@ func TestSeedsOnDisk(t *testing.T) {
 	}
 }
 
+func TestSeedsWithLongLoads(t *testing.T) {
+	for _, kind := range []uint64{0, FirstRealClientsSeed, FirstDiskSeed} {
+		runSeeds(t, FirstLongLoadSeed+kind+*firstSeed, *seeds/12)
+	}
+}
+
 func runSeeds(t *testing.T, first, count uint64) {
 	t.Helper()
 	if testing.Short() {

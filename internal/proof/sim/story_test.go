@@ -92,7 +92,7 @@ func (s *story) heal() {
 	s.network.delays = map[link]time.Duration{}
 	s.rules, s.network.cuts, s.network.conditions, s.planner.down = nil, map[link]int{}, conditions{}, false
 	for _, m := range s.machines {
-		m.diskStalled, m.onCrash = false, nil
+		m.diskStalled, m.onCrash, m.loadsHeldUp = false, nil, 0
 		m.disk.CrashAt(0)
 		m.setFull(false)
 		if m.clone {

@@ -1,0 +1,75 @@
+package replica
+
+import "testing"
+
+func (*unsyncedEnv) UsesAnnexes() bool            { return true }
+func (*unsyncedEnv) MayExtendAnnex(Address) bool  { return true }
+func (*unsyncedEnv) SaveAnnex(Position)           {}
+func (*unsyncedEnv) SaveAnnexEntry(Entry) Address { return 0 }
+
+// newVoterWithAnnex returns a copy whose log ends at index 5, and whose annex has the entries 21 and 22.
+func newVoterWithAnnex() (*Copy, *unsyncedEnv) {
+	c, env := newVoter()
+	entries := []Entry{{Position: Position{1, 21}}, {Position: Position{1, 22}}}
+	c.Step(&Message{Kind: Annex, From: 2, Epoch: 1, Prev: Position{1, 20}, IsWhole: true, Entries: entries})
+	return c, env
+}
+
+func TestACopyVotesByItsAnnexAndIsNoCandidate(t *testing.T) {
+	for end, want := range map[Index]bool{21: false, 22: true} {
+		c, _ := newVoterWithAnnex()
+		c.Step(&Message{Kind: Vote, From: 3, Epoch: 2, End: Position{1, end}})
+		if hasVoted := c.ballot.Vote == 3; hasVoted != want || c.mayStand() {
+			t.Errorf("a log that ends at %d got the vote: %v; the copy may stand: %v", end, hasVoted, c.mayStand())
+		}
+	}
+}
+
+func TestOnlyALaterWholeCommitReplacesAnAnnex(t *testing.T) {
+	for _, test := range []struct {
+		after   Index
+		isWhole bool
+		wantEnd Index
+	}{{30, true, 30}, {30, false, 22}, {10, true, 22}, {21, true, 22}} {
+		c, _ := newVoterWithAnnex()
+		c.Step(&Message{Kind: Annex, From: 2, Epoch: 1, Prev: Position{1, test.after}, IsWhole: test.isWhole})
+		if _, end := c.Annex(); end.Index != test.wantEnd {
+			t.Errorf("%+v: the annex ends at %d", test, end.Index)
+		}
+	}
+}
+
+func TestACopyWithAnAnnexOnlyTellsAStandInWhereThatEnds(t *testing.T) {
+	c, env := newVoterWithAnnex()
+	c.Step(&Message{Kind: Level, From: 3, Epoch: 1, Nonce: 7, Prev: Position{1, 5}, End: Position{1, 5}})
+	c.AskQuorum()
+	c.Flush()
+	if len(env.sent) != 1 || !env.sent[0].Refused || env.sent[0].End.Index != 22 {
+		t.Errorf("the copy sent %+v", env.sent)
+	}
+}
+
+func TestAnAnnexCommitsNothingWholeAndNoChangeOfVoters(t *testing.T) {
+	for want, voters := range map[Index][]NodeID{6: {1, 2, 3}, 5: {1, 2}} {
+		c, _ := newVoter()
+		c.promote(Membership{Voters: voters}, nil)
+		c.stored = c.log.last()
+		c.Step(&Message{Kind: AnnexAck, From: 2, Epoch: 1, Trust: Trusted, End: c.log.end()})
+		if c.Applied(c.commit); c.commit != want || c.isAppliedWhole() {
+			t.Errorf("with the voters %v, the commit is %d, and is called whole: %v", voters, c.commit, c.isAppliedWhole())
+		}
+	}
+}
+
+func TestARelayReplacesNoLaterEntry(t *testing.T) {
+	for relayed, want := range map[Epoch]Epoch{1: 2, 3: 3} {
+		c, _ := newVoter()
+		c.enter(Ballot{Epoch: 3, Trust: Trusted})
+		c.save(Entry{Position: Position{2, 6}})
+		entry := Entry{Position: Position{relayed, 6}}
+		c.Step(&Message{Kind: Relay, From: 2, Epoch: 3, Prev: Position{1, 5}, Entries: []Entry{entry}, End: entry.Position})
+		if end := c.log.end(); end.Epoch != want {
+			t.Errorf("after an entry of epoch %d was relayed, the log ends at %v", relayed, end)
+		}
+	}
+}
