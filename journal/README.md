@@ -256,6 +256,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Power cuts on real machines](power-cuts.md) | Does version 7 keep every saved event when one, two or all machines lose their unsynced writes? |
 | [What the eighth release's fixes cost](what-the-eighth-releases-fixes-cost.md) | Does a healthy check take more CPU or packets than in the seventh release? |
 | [Checking debts from outside](checking-debts-from-outside.md) | What did an independent record of calls under faults show of the eighth release's live path? |
+| [A check's cost by phase](a-checks-cost-by-phase.md) | Where does a check's CPU go, and what is the least that it could take? |
 
 ## Bugs
 
