@@ -30,6 +30,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Swapping a voter](swapping-a-voter.md) | How does a move survive the loss of a zone? |
 | [Electing at once](electing-at-once.md) | How does a successor give trusted answers 30 ms after a failure, with no wait for the lease? |
 | [Checks through a handover](checks-through-a-handover.md) | How does a primary move while checks go on, trusted? |
+| [An annex for new entries](an-annex-for-new-entries.md) | How do writes resume while a secondary loads its state? |
 
 ## Running a cluster
 
@@ -224,6 +225,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [The claims of recent batches](claims.md) | What did telling a resent batch's saves from duplicates cost? |
 | [Dead connections](dead-connections.md) | How does a dead connection or address cost a caller only one try? |
 | [One question about a client's path](one-question-about-a-path.md) | When does a client leave a bad path to one node? |
+| [One dial for a firewall](one-dial-for-a-firewall.md) | Can a client tell a firewall from a stall within a second? |
 
 ## Proof and measurement
 
@@ -270,10 +272,8 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A first try that reaches its primary twice is told `duplicate`](bugs/a-first-try-that-arrives-twice.md)
 - [A recovery discards acknowledged events that the archive has](bugs/a-recovery-replays-no-archive.md)
 - [A repair or a second fill takes a file that is slightly wrong](bugs/jobs-that-miss-a-wrong-file.md)
-- [A stream's backlog brings an erased key into a field that a check has given since](bugs/a-backlog-brings-an-erased-key-into-a-later-place.md)
 - [A top-up doubles a lost retry if its gap is marked late](bugs/a-late-mark-lets-a-top-up-double-a-retry.md)
 - [A vouch hides what a restore or a recovery has undone](bugs/a-vouch-hides-what-a-restore-has-undone.md)
-- [Beside an outgrown node, one failure leaves shards with no primary](bugs/one-failure-beside-an-outgrown-node.md)
 - [Calls fail or wait for too long at the limits](bugs/outages-at-the-limits.md)
 - [Healthy use flags answers that are right](bugs/needless-flags-that-remain.md)
 - [Some printed cures are refused, or leave their flag](bugs/printed-cures-that-fail.md)
@@ -282,7 +282,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Partly fixed
 
-- [An event that is stamped ahead bridges a pause of over `keep`](bugs/an-early-event-bridges-a-pause.md)
+- [A row that moved to another partition of its table counted twice](bugs/a-moved-row-counted-twice.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 - [Trusted answers about a hot key lacked the attempts that a client was holding back](bugs/trusted-answers-lack-a-bots-held-back-attempts.md)
 
@@ -503,6 +503,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A load across a recovery reported success](bugs/a-load-across-a-recovery-reported-success.md)
 - [A load brought an erased key into a field that a check had given since](bugs/a-load-brought-an-erased-key-into-a-later-place.md)
 - [A load refused Debezium's snapshot](bugs/a-load-refused-debeziums-snapshot.md)
+- [A load that had filled the memory kept the right one out](bugs/a-wrong-load-keeps-the-right-one-out.md)
 - [A load without `--as-of` brought an erased key back](bugs/a-load-revived-an-erased-key.md)
 - [A local timestamp in a field ignores `--time-zone`](bugs/a-fields-local-timestamp-ignores-the-zone.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
@@ -561,6 +562,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
 - [A planned restart during moves flags shards for 40 s](bugs/a-restart-during-moves-flags-shards.md)
 - [A planned stop can flag a few answers](bugs/a-planned-stop-can-flag-a-few-answers.md)
+- [A planned switch stopped a client's datagrams for a minute](bugs/a-switch-stops-datagrams-for-a-minute.md)
 - [A prefetch races with the growth of the pool](bugs/a-prefetch-races-with-the-pools-growth.md)
 - [A primary that gets no large packets keeps its shards](bugs/a-primary-that-gets-no-large-packets-stays.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
@@ -585,11 +587,13 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A quorum's answer hides a rollback](bugs/a-quorum-hides-a-rollback.md)
 - [A quote in a database's tab-separated text swallows rows](bugs/a-quote-between-tabs-swallows-rows.md)
 - [A reader keeps an old named check or `keep` for 30 s](bugs/a-reader-keeps-an-old-schema.md)
+- [A rebuild that waited for room stopped a drain](bugs/a-waiting-rebuild-stops-a-drain.md)
 - [A rebuild waits although it fits](bugs/a-rebuild-waits-although-it-fits.md)
 - [A record is read as another message, or with another context's schema](bugs/a-record-is-read-with-another-schema.md)
 - [A record is read with an older version of an imported schema](bugs/an-older-import-hides-a-field.md)
 - [A record that was checked late missed its alert](bugs/a-late-record-missed-its-alert.md)
 - [A record whose ID returns gets no alert, and with alerts every update looks like a return](bugs/a-returning-id-gets-no-alert.md)
+- [A record's key passed for the primary key](bugs/a-records-key-passed-for-the-primary-key.md)
 - [A record's old timestamp hides its dead letter](bugs/an-old-timestamp-hides-dead-letters.md)
 - [A record's timestamp was accepted as the time of unwrapped, CloudEvents and Maxwell changes](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
 - [A recovery beside a silent archive revives a token](bugs/a-recovery-beside-a-silent-archive-revives-a-token.md)
@@ -603,6 +607,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A region without its lease still gave backups](bugs/a-replaced-region-still-gives-backups.md)
 - [A reinstated node elects an unbarred peer, which answers short](bugs/a-reinstated-node-elects-an-unbarred-peer.md)
 - [A reinstatement misses older snapshots](bugs/a-reinstatement-misses-older-snapshots.md)
+- [A release and a promotion that raced could both give up](bugs/a-release-and-a-promotion-both-give-up.md)
 - [A release could leave a region sealed for good](bugs/a-release-leaves-a-region-sealed-for-good.md)
 - [A release missed a seal that the catalog had lost](bugs/a-release-misses-a-seal-that-the-catalog-lost.md)
 - [A removal waits for another silent node](bugs/a-removal-waits-for-another-silent-node.md)
@@ -727,6 +732,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A short check fails when a restarted node takes its shards back](bugs/a-check-fails-when-a-restarted-node-takes-over.md)
 - [A slow checkpoint keeps erased data for a day](bugs/a-slow-checkpoint-keeps-erased-data.md)
 - [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
+- [A small node refused events before any alarm](bugs/a-small-node-refuses-before-any-alarm.md)
 - [A snapshot from before a table was added made it complete](bugs/an-old-snapshot-completed-a-new-table.md)
 - [A snapshot from the time of a failed fsync is trusted](bugs/a-snapshot-from-a-failed-fsync-is-trusted.md)
 - [A snapshot that was cut short removed the rest of a table](bugs/a-cut-snapshot-removed-rows.md)
@@ -757,6 +763,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A stream saves events that are over 5 minutes late](bugs/a-stream-saves-late-events.md)
 - [A stream stays with a deposed leader](bugs/a-stream-stays-with-a-deposed-leader.md)
 - [A stream's IDs fill the nodes, and end all writes](bugs/a-streams-ids-fill-the-nodes.md)
+- [A stream's backlog brought an erased key into a field that a check had given since](bugs/a-backlog-brings-an-erased-key-into-a-later-place.md)
 - [A stream's short backlog loses a first sighting](bugs/a-short-backlog-loses-a-first-sighting.md)
 - [A successor calls an unlisted sender's event pending](bugs/a-successor-calls-an-unlisted-senders-event-pending.md)
 - [A switch ended a restore's wait for its erasures](bugs/a-switch-ended-a-restores-wait-for-erasures.md)
@@ -806,6 +813,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After an outage, a busy shard's checks wait half of their timeout for good](bugs/a-shards-queue-outlasts-its-outage.md)
 - [After an upgrade, a node that was given up loses its events with no flag](bugs/an-upgrade-voids-a-given-up-nodes-events-unflagged.md)
 - [After an upgrade, no mapping counts the unwrapped changes that have only their record's time](bugs/unwrapped-changes-in-a-topic-are-left-without-a-time.md)
+- [After one failure, writes waited for a secondary to load its whole state](bugs/writes-wait-for-a-load.md)
 - [After the archive has moved, the loss of the standby alone stops the region](bugs/a-moved-archive-renews-no-lease.md)
 - [After the upgrade, a disjoint file is refused for having an earlier one's size and period](bugs/a-disjoint-file-of-the-same-size-is-refused.md)
 - [After two recoveries in a row, a client is answered from the wrong object](bugs/two-recoveries-in-a-row-reuse-an-objects-id.md)
@@ -817,7 +825,9 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An `expr` searched and cut a long string's abbreviation as if it were the whole](bugs/an-expr-searches-an-abbreviation.md)
 - [An `extend` token changes what served values answer](bugs/an-extend-token-changes-served-values.md)
 - [An `until` past `keep` gives no items, or saves a refused check's event](bugs/until-past-keep.md)
+- [An address that came as a number counted for no network](bugs/an-address-as-a-number-counted-for-no-network.md)
 - [An alarm gives a Python check another card's answers](bugs/an-alarm-gives-a-python-check-another-cards-answers.md)
+- [An alert lacked a table's row that had expired since its event](bugs/an-alert-lacked-an-expired-row.md)
 - [An alert over a list misses an earlier record of its partition](bugs/an-alert-over-a-list-misses-its-partitions-records.md)
 - [An archive can't be restored or followed across a change of the rules](bugs/an-archive-does-not-survive-a-change-of-rules.md)
 - [An archive can't be restored, while the status calls it current](bugs/an-unrestorable-archive-looks-current.md)
@@ -838,6 +848,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An erasure during a restore is acknowledged, and undone](bugs/an-erasure-during-a-restore-is-undone.md)
 - [An erasure leaves the key behind](bugs/an-erasure-leaves-the-key-behind.md)
 - [An erasure lowered a large set's count twice](bugs/an-erasure-lowers-a-sets-count-twice.md)
+- [An erasure of many keys in long sequences took minutes](bugs/a-large-erasure-takes-minutes.md)
 - [An erasure that began by a wrong clock never ends](bugs/an-erasure-that-began-by-a-wrong-clock-never-ends.md)
 - [An erasure that waited for its cutoff missed a recovery](bugs/an-erasure-misses-a-recovery.md)
 - [An erasure through the API has no time to repeat, and the manual's stand-in loses events](bugs/an-api-erasure-has-no-time-to-repeat.md)
@@ -846,6 +857,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An event given up after a new require is never marked](bugs/give-up-after-new-require.md)
 - [An event is called `rejected`, and counts](bugs/a-rejected-event-counts.md)
 - [An event rejected as erased later gets duplicate](bugs/erased-rejection-keeps-its-id.md)
+- [An event that is stamped ahead bridges a pause of over `keep`](bugs/an-early-event-bridges-a-pause.md)
 - [An event that only an excluding question brought ends with no mark](bugs/an-excluded-event-ends-unmarked.md)
 - [An event that was sent once gets `duplicate`](bugs/a-first-send-gets-duplicate.md)
 - [An event's only call got `duplicate` after a switch](bugs/a-first-try-is-a-duplicate-after-a-switch.md)
@@ -867,12 +879,14 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An old mark flags a sequence's last items](bugs/an-old-mark-flags-a-sequences-last-items.md)
 - [An old primary's roll call closes a new node's connections](bugs/an-old-primarys-roll-call-closes-a-new-nodes-connections.md)
 - [An ordinary debit was skipped as Debezium's delete](bugs/a-debit-was-skipped-as-a-delete.md)
+- [An ordinary event was skipped as Maxwell's update](bugs/an-event-was-skipped-as-maxwells-update.md)
 - [An ordinary event with `"op": "m"` is skipped as a marker, and answers are complete](bugs/an-ordinary-op-m-is-skipped-as-a-marker.md)
 - [An ordinary export is refused for its nulls and an unused column](bugs/an-export-with-an-optional-field-is-refused.md)
 - [An outage of the archive hid an erasure's schema](bugs/an-outage-hides-an-erasures-schema.md)
 - [An outage of tiered storage stops a current stream](bugs/tiered-storage-stops-a-current-stream.md)
 - [An outcome that returns in a later import is dropped](bugs/a-return-in-a-later-import-is-dropped.md)
 - [An outcome that returns is dropped with no flag](bugs/an-outcome-that-returns-is-dropped.md)
+- [An overloaded check with an event got HTTP 503](bugs/an-overloaded-check-gets-503.md)
 - [An unclean election cut unread records with no sign](bugs/an-unclean-election-cuts-unread-records.md)
 - [An unclean election loses records that no consumer had seen](bugs/an-unwatched-unclean-election-loses-records.md)
 - [An unknown enum number in a list became a member](bugs/an-unknown-enum-in-a-list-was-a-member.md)
@@ -894,6 +908,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Attempts that a primary had counted and refused vanished, with no flag](bugs/counted-attempts-vanish-with-their-primary.md)
 - [Beside a crash, the resend of a check's event with a long string was `rejected` without `may_count`, and counted](bugs/a-resend-overtakes-a-checks-event.md)
 - [Beside a null parent, a column that moves to a shallower place is not noticed](bugs/a-column-moves-beside-a-null-parent.md)
+- [Beside an outgrown node, one failure left shards with no primary](bugs/one-failure-beside-an-outgrown-node.md)
 - [Buckets that replicated each other left two regions serving](bugs/replicas-of-an-archive-leave-two-regions.md)
 - [Callers guess from addresses whether a restore replaces their cluster](bugs/callers-guess-a-restore-from-addresses.md)
 - [Callers with a 10 ms timeout keep failing](bugs/short-timeouts-collapse.md)
