@@ -189,13 +189,15 @@ func (c *Client) register(k *call, list *callList) {
 }
 
 // end hands a waiting call back to the shell.
-func (c *Client) end(k *call) {
+func (c *Client) end(k *call) { c.endInto(&c.out.Finished, k) }
+
+func (c *Client) endInto(finished *Finished, k *call) {
 	k.unregister()
 	k.state = callEnded
 	if save, ok := k.self.(*eventSave); ok {
 		save.unwatch(c)
 	}
-	c.out.Finished.add(k)
+	finished.add(k)
 }
 
 func (k *call) unregister() {
@@ -313,13 +315,15 @@ func (c *Client) encodeAgain(calls []*call, confirmed bool) {
 // Finished is a list of calls that have ended.
 type Finished struct{ head, tail *call }
 
-func (f *Finished) add(k *call) {
-	if f.head == nil {
-		f.head = k
-	} else {
-		f.tail.next = k
+func (f *Finished) add(k *call) { f.include(Finished{k, k}) }
+
+func (f *Finished) include(more Finished) {
+	switch {
+	case f.head == nil:
+		*f = more
+	case more.head != nil:
+		f.tail.next, f.tail = more.head, more.tail
 	}
-	f.tail = k
 }
 
 // Finish runs the calls' callbacks, in the order in which they ended.

@@ -247,9 +247,11 @@ func (k *Check) isOverLimit(c *Client) bool {
 	}
 	class := flow.ClassOf(k.timeLeft(c.now))
 	for i := range k.plan.Queries {
-		n := c.nodeFor(k.plan.Queries[i].Shard)
+		query := &k.plan.Queries[i]
+		n := c.nodeFor(query.Shard)
 		k.draw.cut = max(k.draw.cut, n.cutFor(c.now, class, k.draw.hotKeys))
-		if k.draw.hotKeys > 0 && n.outbox.hasBacklog && k.savesAfter() { // its answer would be flagged, and take the time in which the backlog could be saved
+		// Its answer would be flagged, and take the time in which the backlog could be saved. A big merchant's isn't flagged for a bot's backlog.
+		if n.outbox.hasBacklog && k.savesAfter() && (k.draw.hotKeys > 1 || k.draw.hotKeys == 1 && c.isHot(query) && c.hasNamed(query)) {
 			k.draw.cut = max(k.draw.cut, wire.CutOf(flow.CutBesideBacklog))
 		}
 	}

@@ -26,11 +26,14 @@ type limited struct {
 	age time.Duration
 	// device, unless it is empty, is a second entity of each event and check.
 	device string
+	// alsoHot is another card that the node calls hot.
+	alsoHot string
 
 	// asked lists the reads that the node has got. apart counts the updates that it has saved from commands, and pushedBack the commands that it has refused.
 	asked                               []wire.Op
 	checks, apart, commands, pushedBack int
 	lastErr                             *api.Error
+	errs                                []*api.Error
 }
 
 func newLimited(t *testing.T, cuts wire.Cuts) *limited {
@@ -45,6 +48,7 @@ func (l *limited) Receive(result api.CheckResult, err *api.Error) {
 	if l.lastErr = err; err == nil {
 		l.lastErr = result.Answers[0].Err
 	}
+	l.errs = append(l.errs, l.lastErr)
 }
 
 func (l *limited) pay(card string, times int) {
@@ -83,7 +87,7 @@ func (l *limited) serveAll() {
 			}
 			l.asked = append(l.asked, op.Op)
 			_, key := codec.DescribeKey(l.client.view.Schema, codec.ParseQuery(op.Query).Key)
-			l.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.Overloaded, Cuts: l.cuts, HotKey: key[0] == "bot"})
+			l.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.Overloaded, Cuts: l.cuts, HotKey: key[0] == "bot" || key[0] == l.alsoHot})
 			l.reply(op.conn, wire.Reply{Tag: op.AckTag, Body: []byte{byte(codec.Saved)}})
 		}
 	}
@@ -107,10 +111,14 @@ func TestAClientHoldsBackTheShareOfEachKindThatANodeCuts(t *testing.T) {
 			code     api.Code
 			entities []string
 		}{{"c1", 750, api.CodeOverloaded, nil}, {"bot", 100, api.CodeHotKey, []string{"card"}}} {
-			l.asked = nil
-			for range 1000 {
-				if l.pay(c.card, 1); l.lastErr.Code != c.code || !slices.Equal(l.lastErr.Entities, c.entities) || l.lastErr.Retryable != (hotKeys == 0) {
-					t.Fatalf("%s got %+v", c.card, l.lastErr)
+			l.asked, l.errs = nil, nil
+			l.pay(c.card, 1000)
+			if l.pass(flow.HeldCheckWait); len(l.errs) != 1000 {
+				t.Fatalf("%d checks of %s have ended", len(l.errs), c.card)
+			}
+			for _, err := range l.errs {
+				if err.Code != c.code || !slices.Equal(err.Entities, c.entities) || err.Retryable != (hotKeys == 0) {
+					t.Fatalf("%s got %+v", c.card, err)
 				}
 			}
 			if op := l.asked[0]; len(l.asked) < c.sent-5 || len(l.asked) > c.sent+5 || int(op.HotKeys) != hotKeys || op.Cut != l.cuts[hotKeys] {
@@ -245,6 +253,23 @@ func TestALateCheckFailsAsHotOnlyIfItsOwnNodeIsOverloaded(t *testing.T) {
 		l.start(NewCheck(c.view, Options{Began: c.now, Timeout: 10 * time.Millisecond, Expires: true}, check, nil, l))
 		if l.pass(11 * time.Millisecond); l.lastErr == nil || l.lastErr.Code != want {
 			t.Errorf("while n%d cuts checks, the check ended with %v", overloaded, l.lastErr)
+		}
+	}
+}
+
+// A big merchant is hot all the time, and no answer about it lacks the bot's updates.
+func TestABotsBacklogHoldsBackNoCheckOfAnotherHotKey(t *testing.T) {
+	l := newHolding(t, codec.RulesV7)
+	l.botPays(time.Second)
+	if !l.client.node(1).outbox.hasBacklog {
+		t.Fatal("the bot has no backlog")
+	}
+	l.cuts, l.alsoHot = wire.Cuts{1, 1}, "merchant"
+	l.pay("c1", 1)
+	for card, want := range map[string]int{"merchant": 128, "bot": 2} {
+		l.asked = nil
+		if l.pay(card, 128); len(l.asked) < want-1 || len(l.asked) > want+1 {
+			t.Errorf("%d of 128 checks of the %s were sent", len(l.asked), card)
 		}
 	}
 }

@@ -122,10 +122,11 @@ type Client struct {
 	channels channels
 	outboxes outboxes
 	// electing are the nodes that operations are parked for.
-	electing  []*node
-	resuming  resumption
-	heldKeys  heldKeys
-	continued *View // the last of the previous lineage, if its calls went on
+	electing   []*node
+	resuming   resumption
+	heldKeys   heldKeys
+	heldChecks heldChecks
+	continued  *View // the last of the previous lineage, if its calls went on
 	// forkedAt is when the client last entered a new lineage, whose logs have other positions.
 	forkedAt flow.Instant
 	limits   checkLimits
@@ -149,7 +150,7 @@ func New(config Config, view *View, now flow.Instant) *Client {
 	c := &Client{
 		config: config, view: view, now: now, byID: map[shardmap.NodeID]*node{}, shards: make([]shardState, len(view.Shards)),
 		maintainAt: flow.Never, pathsDue: flow.Never, predialedVersion: view.Version,
-		heldKeys: heldKeys{names: map[nameID]*keyName{}, renameAt: flow.Never, sendAt: flow.Never},
+		heldKeys: heldKeys{names: map[nameID]*keyName{}, renameAt: flow.Never, sendAt: flow.Never}, heldChecks: heldChecks{due: flow.Never},
 	}
 	c.retries.due, c.gatherer.due = flow.Never, flow.Never
 	c.detector.readsDue, c.detector.writesDue = flow.Never, flow.Never
@@ -190,7 +191,7 @@ func (c *Client) Tick() {
 func (c *Client) Flush() *Output {
 	c.resumeOutdated()
 	resumeDue := c.resumeWrites()
-	eventsDue := min(c.sendOutboxes(), c.reviewHeldKeys())
+	eventsDue := min(c.returnHeldChecks(), c.sendOutboxes(), c.reviewHeldKeys())
 	c.sendThrottled()
 	c.sendGatheredIfIdle()
 	c.scheduleThrottled()

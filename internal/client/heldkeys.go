@@ -70,10 +70,22 @@ type watch struct {
 	name   *keyName
 }
 
-// watchUpdate names a hot key at once, if its updates yield. A bot makes hundreds of attempts in the time that one takes to be late.
+// namesAtOnce reports whether a held-back update is one of many that yield under one name. That is a hot key's, or a flood's that has left.
+func (c *Client) namesAtOnce(w *write) bool {
+	return w.wasHeldBack && (w.isOfHotKey || w.isOfFlood && c.heldKeys.names[nameID{shard: w.shard, allKeys: true}] != nil)
+}
+
+// mayYield reports whether a node may push an update back, and flag nothing. It can't know of a held-back one otherwise, so that needs its name first.
+func (w *write) mayYield(n *node) bool {
+	if w.parts != nil {
+		return w.parts[0].yields
+	}
+	return w.eventWindow == &n.outbox.spare && (!w.wasHeldBack || w.watch.name != nil)
+}
+
 func (c *Client) watchUpdate(w *write) {
 	h := &c.heldKeys
-	if w.isOfHotKey && w.wasHeldBack {
+	if c.namesAtOnce(w) {
 		c.nameKeyOf(w)
 		return
 	}
@@ -158,7 +170,7 @@ func (c *Client) nameLateUpdates() {
 		if w != nil && c.now < w.watch.since+c.longestGather() {
 			break
 		}
-		if w != nil && w.conn == nil && !w.isMerged {
+		if w != nil && !w.hasLeft() {
 			h.watched[h.reviewed] = nil
 			c.nameKeyOf(w)
 		}
@@ -207,27 +219,38 @@ func (c *Client) nameKeyOf(w *write) {
 		}
 		c.sendName(name)
 		if w.isOfHotKey {
-			c.hurryName(name)
+			c.hurryName(name, 0)
 		}
 	}
 }
 
-// hurryName has a name leave at the end of this step.
-func (c *Client) hurryName(name *keyName) {
+// hasNamed reports whether the client flags the answers about a query's key.
+func (c *Client) hasNamed(query *codec.Query) bool {
+	return c.heldKeys.names[nameID{shard: shardOf(query.Shard), key: wire.HashKey(query.Key())}] != nil
+}
+
+// hurryName has a name leave at the end of this step, for one node, or with 0 for all.
+func (c *Client) hurryName(name *keyName, only shardmap.NodeID) {
 	for _, conn := range name.conns {
-		conn.heldKeysDue, c.heldKeys.sendAt = c.now, c.now
+		if only == 0 || conn.Node == only {
+			conn.heldKeysDue, c.heldKeys.sendAt = c.now, c.now
+		}
 	}
 }
 
-// connForNames returns nil for a node that is away, which it leaves to the rules for dialing in an outage.
+// connForNames dials no node that is away, which it leaves to the rules for dialing in an outage. It may then return nil.
 func (c *Client) connForNames(id shardmap.NodeID) *Conn {
-	if n := c.node(id); n != nil && !n.removed && (n.conns[readOp] != nil || !n.isAvoided()) {
-		if conn := n.conns[writeOp]; conn != nil && conn.connected && len(c.heldKeys.names) > flow.DeepQueue { // they would fill many datagrams
-			return conn
-		}
-		return c.eventConn(n)
+	n := c.node(id)
+	if n == nil || n.removed {
+		return nil
 	}
-	return nil
+	if conn := n.conns[writeOp]; conn != nil && conn.connected && len(c.heldKeys.names) > flow.DeepQueue { // they would fill many datagrams
+		return conn
+	}
+	if n.isAvoided() {
+		return n.conns[readOp]
+	}
+	return c.eventConn(n)
 }
 
 // sendName tells the nodes that may lack a name.

@@ -30,10 +30,10 @@ func (c *Client) sendMerged() {
 		n := c.nodeFor(int(first.shard)) // which may have taken over since the update was posted
 		for _, w := range rest[:min(len(rest), maxParts)] {
 			var query codec.ParsedQuery
-			if query.Parse(w.eventQuery); w.shard != first.shard || w.eventWindow != first.eventWindow || !builder.AddOwnEvent(&query) {
+			if query.Parse(w.eventQuery); w.shard != first.shard || w.eventWindow != first.eventWindow || w.mayYield(n) != first.mayYield(n) || !builder.AddOwnEvent(&query) {
 				break
 			}
-			w.isMerged, w.wasMerged, w.yields = true, true, w.eventWindow == &n.outbox.spare
+			w.isMerged, w.wasMerged, w.yields = true, true, w.mayYield(n)
 			count++
 		}
 		builder.SetSalt(c.newSalt())

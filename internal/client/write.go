@@ -150,7 +150,7 @@ func (w *write) transmit(c *Client, n *node) {
 	}
 	encoded := wire.Op{Shard: w.shard, Command: w.command}
 	if w.describe(&encoded); w.fromCheck {
-		w.yields = w.eventWindow == &n.outbox.spare
+		w.yields = w.mayYield(n)
 		encoded.Yields, encoded.AckWithin = w.yields, min(w.ackWithin, flow.NodeDeadline) // others may wait for its room
 		c.send(c.eventConn(n), nil, w, &encoded)
 		return

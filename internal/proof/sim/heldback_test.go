@@ -49,7 +49,30 @@ func TestAnswersCountTheHeldBackAttemptsOfACardThatIsNotHot(t *testing.T) {
 	}
 }
 
-// A client that holds a check back sends no packet, so the primary hears of the attempt only with a later one.
+func TestNoTrustedAnswerLacksAHeldBackAttemptThoughItsClientIsPausedAtOnce(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore, func(s *story) {
+		v, other := s.startService(50), s.newCrowd(1).callers[0]
+		v.offer(2.5, 0)
+		bot := v.payments.newBot()
+		bot.start(100)
+		s.until("an attempt that is held back", func() bool { return bot.shed > 0 })
+		bot.perSecond = 0
+		v.offer(0, 0)
+		for _, l := range bot.callers {
+			l.pause()
+		}
+		s.run(time.Second)
+		got := s.checkUnjudged(other, "bot", 0, 0).Answers[0]
+		s.expect(got.Doubt() != "" || got.Value > int64(bot.served+bot.failed()), "an answer counts %d after %d attempts have ended, trusted", got.Value, bot.served+bot.failed())
+		for _, l := range bot.callers {
+			l.resume()
+		}
+		s.until("the events of refused checks", func() bool { return v.payments.unsaved() == 0 })
+	})
+}
+
+// In an overload, the update may still wait in the node's socket when another client's check arrives.
 func TestAnAnswerLacksAHeldBackAttemptOnlyForAMoment(t *testing.T) {
 	skipIfShort(t)
 	tellOnce(t, oneCore, func(s *story) {
