@@ -144,8 +144,9 @@ type CheckLimit struct {
 	worked   Worked
 	lastWait time.Duration
 
-	// These are recent averages: the rate of answers, the shares of their time that the loops work and answer, and the hot ranks' share of the reads.
-	served, busy, answering, hot float64
+	// These are recent averages: the rate of answers, the shares of their time that the loops work and answer, the hot ranks' share of the reads,
+	// a read's wait in nanoseconds, and the narrow answers for each read.
+	served, busy, answering, hot, wait, narrow float64
 	// offered holds fading sums of reads by rank, and offeredIn of the seconds in which those reached the sockets.
 	offered   [Ranks]float64
 	offeredIn float64
@@ -159,6 +160,8 @@ type CheckLimit struct {
 	// allowed is the rate of reads that the node asks for, or zero for any. limitsHot says that hot checks get only spare time.
 	allowed   float64
 	limitsHot bool
+	// slack is the part of fullShare that checks with one hot key must leave unused, once they get only spare time.
+	slack float64
 	// hasOnset says that the present queue has come with a new hot key or client.
 	hasOnset bool
 	// allowedBots is the rate of a bot's reads that it asks for, or zero for any.
@@ -204,6 +207,7 @@ func (l *CheckLimit) Add(now Instant, reads *Reads, worked Worked) (renewed bool
 	stands := l.queueStands(&i) && i.isWorking
 	l.limitAll(&i, stands)
 	l.limitHot(&i, stands)
+	l.renewSlack(&i)
 	l.limitBots(&i)
 	l.share(&i)
 	l.hot += i.weight(MaxHold) * (i.hot - l.hot)
@@ -227,6 +231,8 @@ func (l *CheckLimit) measure(i *interval, worked Worked) {
 	}
 	shareOf := func(d time.Duration) float64 { return min(float64(d)/float64(i.length), 2) } // a turn counts when it ends
 	l.busy += weight * (shareOf(worked.All-l.worked.All) - l.busy)
+	l.wait += weight * (float64(i.wait) - l.wait)
+	l.narrow += weight * (float64(worked.NarrowAnswers-l.worked.NarrowAnswers)/float64(r.count) - l.narrow)
 	l.answering += weight * (shareOf(worked.Answering-l.worked.Answering) - l.answering)
 	if r.refused == 0 || l.served == 0 { // refused reads cost less, and would flatter the node's speed
 		l.served += weight * (float64(r.count)/i.length.Seconds() - l.served)
@@ -346,7 +352,7 @@ func (l *CheckLimit) share(i *interval) {
 	for rank := first; int(rank) < Ranks; rank++ {
 		room, cutAt := all, &l.cutAt
 		if rank > first && l.limitsHot {
-			room, cutAt = min(all, l.spareRate(i, rank.hotKeys() > first.hotKeys())*l.offeredIn), &l.cutHotAt
+			room, cutAt = min(all, l.spareRate(i, rank.hotKeys()-first.hotKeys())*l.offeredIn), &l.cutHotAt
 		}
 		wanted := max(l.offered[rank]-least, 0)
 		gets := min(wanted, max(room-given, 0))
@@ -362,13 +368,26 @@ func (l *CheckLimit) share(i *interval) {
 	}
 }
 
-// spareRate returns the rate of all reads up to which the node has time for hot checks. A hot client may be an honest gateway, so it may fill the loops.
-func (l *CheckLimit) spareRate(i *interval, hasHotKey bool) float64 {
+// spareRate returns the rate of all reads up to which the node has time for hot checks with so many more hot keys than the ordinary ones.
+// A hot client may be an honest gateway, so it may fill the loops.
+func (l *CheckLimit) spareRate(i *interval, moreHotKeys Rank) float64 {
 	switch {
 	case i.isSlow():
 		return 0
-	case hasHotKey:
-		return l.rateAt(busyShare)
+	case moreHotKeys == 0:
+		return l.rateAt(limitBackoff)
+	case moreHotKeys == 1:
+		return l.rateAt(fullShare - l.slack)
 	}
-	return l.rateAt(limitBackoff)
+	return l.rateAt(busyShare)
+}
+
+// renewSlack finds how full a merchant's sale may make the node. Busy loops do more in each turn, so their time says little of the room that is
+// left. The sale gets all of it until reads queue or ordinary answers are narrow.
+func (l *CheckLimit) renewSlack(i *interval) {
+	if l.wait > float64(slowWait(i.patience))/roomyPart || l.narrow > narrowShare {
+		l.slack = min(max(l.slack, fullShare-l.busy)+i.weight(slackGrowsIn), fullShare-busyShare)
+	} else {
+		l.slack = max(l.slack-i.weight(slackShrinksIn), 0)
+	}
 }

@@ -168,6 +168,16 @@ func TestABotGetsOnlyWhatLeavesOtherAnswersPromptButAMerchantGetsAll(t *testing.
 	}
 }
 
+// Other work fills all of the node's idle time, as small batches do on a node that is merely busy.
+func TestASaleIsServedWhileReadsDoNotQueueHoweverBusyItsNodeIs(t *testing.T) {
+	m := newQueueModel(10 * ms)
+	m.isReplaying = true
+	m.run(time.Second, false, 0.25, 0, 0.6)
+	if got := m.run(2*time.Second, false, 0.25, 0, 0.6); got.cut != [Ranks]int{} {
+		t.Errorf("%+v", got)
+	}
+}
+
 func TestLaterRanksAreCutFirstButNotShutOut(t *testing.T) {
 	m := newQueueModel(10 * ms)
 	loads := []float64{0.4, 0, 0.2, 0, 3}

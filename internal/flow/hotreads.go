@@ -1,6 +1,9 @@
 package flow
 
-import "maps"
+import (
+	"maps"
+	"math"
+)
 
 // HotReads finds the sources that offer a large share of a loop's recent reads. A source is an entity or a client, named by a hash.
 //
@@ -24,6 +27,8 @@ type hotCounter struct {
 	// offered includes what the source has inherited with the counter. reads is how many of its own have arrived.
 	offered, inherited float32
 	reads              int32
+	// variance is that of its own offered reads, as estimated from those that clients have not held back.
+	variance float32
 }
 
 // Add counts a read that stands for so many offered ones, and reports whether its source is hot.
@@ -38,7 +43,9 @@ func (h *HotReads) Add(now Instant, source uint64, offered float64) (hot bool) {
 	h.total += offered
 	c := h.counterOf(source)
 	c.offered, c.reads = c.offered+float32(offered), c.reads+1
-	own := float64(c.offered - c.inherited)
+	c.variance += float32(offered * (offered - 1))
+	// One read of a busy shopper at a merchant whose checks are held back may stand for dozens. That must not make the shopper hot too.
+	own := float64(c.offered-c.inherited) - math.Sqrt(float64(c.variance))
 	return c.reads >= fewestHotSamples && own >= fewestHotReads && own > h.Share*h.total
 }
 
@@ -61,7 +68,7 @@ func (h *HotReads) halve(now Instant) {
 	h.reads, h.total, h.halveAt = h.reads/2, h.total/2, now+hotReadsHalfLife
 	for i := range h.counters {
 		c := &h.counters[i]
-		c.offered, c.inherited, c.reads = c.offered/2, c.inherited/2, c.reads/2
+		c.offered, c.inherited, c.reads, c.variance = c.offered/2, c.inherited/2, c.reads/2, c.variance/4
 	}
 }
 

@@ -51,3 +51,29 @@ func TestAKeysRateCountsTheReadsThatClientsHoldBack(t *testing.T) {
 		t.Errorf("the rate is %.0f, and %d keys are still kept a minute later", perSecond, len(rates.sums))
 	}
 }
+
+// Each of the few checks that clients send of a merchant's sale stands for 64, and so does that check's read of its shopper.
+func TestABusyShopperAtAMerchantThatIsCutIsNotHot(t *testing.T) {
+	const merchant, shopper, standsFor = 7, 8, 64
+	h, random := HotReads{Share: HotKeyShare}, rand.New(rand.NewPCG(1, 2))
+	hot, reads := map[uint64]int{}, map[uint64]int{}
+	for i := range 1_000_000 {
+		key, offered := random.Uint64(), 1.0
+		if random.Float64() < 0.04 {
+			offered = standsFor
+		}
+		if draw := random.Float64(); draw < 0.03 {
+			key = shopper
+		} else if draw < 0.7 && offered > 1 {
+			key = merchant
+		}
+		if isHot := h.Add(Instant(i)*50*time.Microsecond, key, offered); key == merchant || key == shopper {
+			if reads[key]++; isHot {
+				hot[key]++
+			}
+		}
+	}
+	if hot[shopper] > reads[shopper]/1000 || hot[merchant] < reads[merchant]*95/100 {
+		t.Errorf("of the reads %v, these were hot: %v", reads, hot)
+	}
+}

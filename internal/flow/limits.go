@@ -104,6 +104,10 @@ const (
 	promisedAnswer = 8 * time.Millisecond
 	// A read is slow if it has waited in a node's socket for over 1/slowPart of its timeout, and over ShortWait.
 	slowPart = 10
+	// A node has room for more reads while they wait for under 1/roomyPart of that, and under narrowShare of them get narrow answers.
+	roomyPart, narrowShare = 4, 0.005
+	// It then asks for fullShare of its time's worth, so that their rate can grow. Otherwise it asks for less, at first quickly, and recovers slowly.
+	fullShare, slackGrowsIn, slackShrinksIn = 1.1, 500 * time.Millisecond, 8 * time.Second
 	// A CheckLimit takes the node's speed from the last limitMemory, and judges at least fewestLimitReads at a time if that many come meanwhile.
 	limitMemory, fewestLimitReads = 50 * time.Millisecond, 16
 	// While reads queue it allows limitBackoff times what is answered.
@@ -134,6 +138,8 @@ const (
 	MaxYield = SaveAfterTimeout / 2
 	// NameLasts is how long a node flags a key that a client has named, unless the client withdraws the name. It outlasts the client's tries and its mark.
 	NameLasts = SaveAfterTimeout + MarkingTime + DecayTime
+	// HeldCheckWait is how long a held-back check waits, so that its updates can leave in the packets of other checks.
+	HeldCheckWait = promisedAnswer / 2
 	// LateUpdate is how long a client waits for the acknowledgement of a failed check's update, before it names the key.
 	LateUpdate = 2 * MaxBacklog
 	// CutBesideBacklog is the share of hot checks that a client holds back while it has a backlog of such checks' events.
