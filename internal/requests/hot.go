@@ -11,10 +11,10 @@ import (
 
 // pushBack removes from a command all updates of entities that take more than
 // their share. If there are any, it also says which updates they were.
-func (h *hotEntities) pushBack(shard shardmap.ShardID, command []byte) (rest []byte, removed []bool) {
+func (h *hotEntities) pushBack(shard shardmap.ShardID, command []byte, isOfCheck bool) (rest []byte, removed []bool) {
 	var hot []string
 	for _, e := range h.hottest() {
-		if e.shard == shard && e.isHot() {
+		if e.shard == shard && e.isHotFor(isOfCheck) {
 			hot = append(hot, e.key)
 		}
 	}
@@ -50,7 +50,7 @@ func (s *Server) Hottest() (list []admin.HotEntity) {
 		entity, key := codec.DescribeKey(s.shards.Load().Schema, []byte(e.key))
 		list = append(list, admin.HotEntity{
 			Entity: entity, Key: key, Shard: e.shard, UpdatesPerSecond: e.perSecond,
-			PushedBack: e.isHot() && s.refusesHot(e.shard) || s.refusedKeys().has([]byte(e.key)),
+			PushedBack: s.refusesHot(&e) || s.refusedKeys().has([]byte(e.key)),
 		})
 	}
 	return list

@@ -13,6 +13,8 @@ type hotCounters struct {
 type hotCounter struct {
 	hash           uint64 // odd, or 0 in a free slot
 	updates, bytes uint32
+	// plainBytes leaves out the events of checks.
+	plainBytes uint32
 }
 
 func (c *hotCounters) filterBits(hash uint64) (word *uint64, bits uint64) {

@@ -58,9 +58,13 @@ type hotEntity struct {
 	key       string
 	shard     shardmap.ShardID
 	perSecond float64
-	// share is the entity's part of the node's bytes, each by its shard's weight, in the last period.
-	share float64
+	// share is the entity's part of the node's bytes, each by its shard's weight, in the last period. plainShare leaves out the events of checks.
+	share, plainShare float64
 }
+
+// isHotFor reports whether refusing the entity's writes of one kind would relieve the node. Nearly all events of a merchant in its sale come
+// with checks. Refusing its few others would save nothing, and would flag all of its answers.
+func (e *hotEntity) isHotFor(ofChecks bool) bool { return ofChecks && e.isHot() || flow.IsHot(e.plainShare) }
 
 func (e *hotEntity) isHot() bool { return flow.IsHot(e.share) }
 
@@ -77,27 +81,32 @@ type heldEntity struct {
 }
 
 // sample counts the updates of a live command.
-func (h *hotEntities) sample(shard shardmap.ShardID, command []byte, weight flow.Weight) {
+func (h *hotEntities) sample(shard shardmap.ShardID, command []byte, weight flow.Weight, isOfCheck bool) {
 	if skipped := h.skippedCommands.Load(); skipped > 0 && rand.N(skipped+1) != 0 {
 		return
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for key, size := range codec.Keys(command) {
-		h.count(shard, key, weight.Of(size))
+		h.count(shard, key, weight.Of(size), isOfCheck)
 	}
 }
 
 // hotSeed keeps a caller from making up a key whose updates count as another entity's.
 var hotSeed = maphash.MakeSeed()
 
-func (h *hotEntities) count(shard shardmap.ShardID, key []byte, size int) {
+func (h *hotEntities) count(shard shardmap.ShardID, key []byte, size int, isOfCheck bool) {
+	plain := uint32(size)
+	if isOfCheck {
+		plain = 0
+	}
 	h.updates++
 	h.bytes += size
 	hash := maphash.Bytes(hotSeed, key) | 1
 	if c := h.counters.find(hash); c != nil {
 		c.updates++
 		c.bytes += min(uint32(size), math.MaxUint32-c.bytes)
+		c.plainBytes += min(plain, math.MaxUint32-c.plainBytes)
 		return
 	}
 	if h.skip > 0 {
@@ -106,7 +115,7 @@ func (h *hotEntities) count(shard shardmap.ShardID, key []byte, size int) {
 	}
 	h.table = append(h.table, heldEntity{hotEntity: hotEntity{shard: shard}, hash: hash, keyAt: len(h.keys), keyEnd: len(h.keys) + len(key)})
 	h.keys = append(h.keys, key...)
-	h.counters.add(hotCounter{hash: hash, updates: 1, bytes: uint32(size)})
+	h.counters.add(hotCounter{hash: hash, updates: 1, bytes: uint32(size), plainBytes: plain})
 	// When traffic jumps within a period, the table grows only with the logarithm of the jump.
 	h.admissions++
 	if h.admissions%hotAdmissions == 0 {
@@ -188,6 +197,7 @@ func (e *heldEntity) endPeriod(counted *hotCounter, lengths *[hotPeriods]time.Du
 	}
 	e.perSecond = max(e.perSecond, float64(updates)/seconds)
 	e.share = float64(counted.bytes) / float64(max(nodeBytes, 1))
+	e.plainShare = float64(counted.plainBytes) / float64(max(nodeBytes, 1))
 	return updates
 }
 

@@ -31,10 +31,10 @@ func (h *hotTraffic) second(ofCard, ofStrangers int) {
 	for range max(ofCard, 1) {
 		for range ofStrangers / max(ofCard, 1) {
 			h.strangers++
-			h.count(0, binary.BigEndian.AppendUint64(key[:0], h.strangers), 40)
+			h.count(0, binary.BigEndian.AppendUint64(key[:0], h.strangers), 40, false)
 		}
 		if ofCard > 0 {
-			h.count(0, []byte("card"), 40)
+			h.count(0, []byte("card"), 40, false)
 		}
 	}
 	h.now = h.now.Add(time.Second)
@@ -122,7 +122,7 @@ func TestAnOverloadedNodeCountsASampleAndStillGivesTheRate(t *testing.T) {
 	traffic := newHotTraffic()
 	for range 3 {
 		for range perSecond / 10 {
-			traffic.sample(0, command, 0)
+			traffic.sample(0, command, 0, false)
 		}
 		counted := traffic.updates
 		if traffic.skippedCommands.Load() > 0 && counted > hotCounted*11/10 {
@@ -159,10 +159,10 @@ func TestBusierMerchantsHideNoCard(t *testing.T) {
 	traffic := newHotTraffic()
 	for i := range 120 {
 		for m := range 12 {
-			traffic.count(0, fmt.Append(nil, merchant, m), 40)
+			traffic.count(0, fmt.Append(nil, merchant, m), 40, false)
 		}
 		if i < 100 {
-			traffic.count(0, []byte(card+"c1"), 40)
+			traffic.count(0, []byte(card+"c1"), 40, false)
 		}
 	}
 	traffic.rotateAt(traffic.now.Add(time.Second))

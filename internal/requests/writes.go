@@ -140,7 +140,7 @@ func (s *Server) admit(op *operation, command []byte, answer *heldAnswer) *wire.
 		w.Reply.query = bytes.Clone(op.Query)
 	}
 	if kind == codec.KindLive {
-		s.hot.sample(op.Shard, command, weight)
+		s.hot.sample(op.Shard, command, weight, op.FromCheck)
 		w.Reply.pushedBack = s.refusedForMemory(op.Shard, command, op.Retry)
 	}
 	if refused := w.Reply.pushedBack; refused != nil {
@@ -191,7 +191,7 @@ func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], admittedB
 		q.gatherer.NoteUnsavedLive(now)
 	}
 	if live && !w.Reply.shortOfMemory && s.pushesBackHot(now, w.Shard, w.Counted) {
-		w.Command, w.Reply.pushedBack = s.hot.pushBack(w.Shard, w.Command)
+		w.Command, w.Reply.pushedBack = s.hot.pushBack(w.Shard, w.Command, w.Counted)
 	}
 	if len(w.Command) > 0 {
 		w.Reply.outcomes = codec.Count(w.Command)
@@ -435,10 +435,11 @@ func (s *Server) isBehind(now flow.Instant, w *pendingWrite) bool {
 // CheckEvents returns the share of the backlog's limit that the events of checks filled at the host's last step.
 func (s *Server) CheckEvents() float64 { return math.Float64frombits(s.writes.checkEvents.Load()) }
 
-func (s *Server) refusesHot(shard shardmap.ShardID) bool {
+func (s *Server) refusesHot(e *hotEntity) bool {
 	s.writes.mu.Lock()
 	defer s.writes.mu.Unlock()
-	return s.pushesBackHot(s.config.Clock.Mono(), shard, false)
+	now := s.config.Clock.Mono()
+	return e.isHotFor(false) && s.pushesBackHot(now, e.shard, false) || e.isHotFor(true) && s.pushesBackHot(now, e.shard, true)
 }
 
 // pushesBackHot is called under the writeQueue's lock. A check's event is pushed back only as a last resort, since its entity's later checks

@@ -175,7 +175,7 @@ func (a *admitting) write(cards ...string) *flow.Write[pendingWrite] {
 
 func (a *admitting) offer(cards ...string) (wire.Reply, bool) {
 	w := a.write(cards...)
-	a.server.hot.sample(0, w.Command, 0)
+	a.server.hot.sample(0, w.Command, 0, false)
 	if refusal := a.server.gather(time.Second, w, nil, true); refusal != nil {
 		return *refusal, false
 	}
@@ -253,10 +253,27 @@ func TestAnAcknowledgementWaitsForTheClientsLastOneButNotPastItsDeadline(t *test
 	}
 }
 
+// A refusal would flag all of the merchant's answers.
+func TestTheFewPlainEventsOfAMerchantInItsSaleAreNotPushedBack(t *testing.T) {
+	a := newAdmitting(t)
+	for !a.server.refusesHot(&hotEntity{plainShare: 1}) {
+		sale := a.write(slices.Repeat([]string{"merchant"}, 1000)...)
+		sale.Counted = true
+		a.server.hot.sample(0, sale.Command, 0, true)
+		if refusal := a.server.gather(time.Second, sale, nil, true); refusal != nil {
+			t.Fatalf("the events of checks got %+v", refusal)
+		}
+	}
+	a.server.EndHotPeriod(time.Now())
+	if reply, taken := a.offer("merchant"); !taken || a.server.Hottest()[0].PushedBack {
+		t.Errorf("a resent event got %+v, and the hottest are %+v", reply, a.server.Hottest())
+	}
+}
+
 func TestUnderPressureOnlyTheHotEntityIsPushedBack(t *testing.T) {
 	a := newAdmitting(t)
 	flood := slices.Repeat([]string{"hot"}, 1000)
-	for !a.server.refusesHot(0) {
+	for !a.server.refusesHot(&hotEntity{plainShare: 1}) {
 		if _, taken := a.offer(flood...); !taken {
 			t.Fatal("a hot entity was refused before there was any pressure")
 		}
