@@ -180,7 +180,7 @@ func (m *member) dialPeer(ctx context.Context, dialer *wire.Dialer, to shardmap.
 
 // start runs the member's background work until the context ends.
 func (m *member) start(ctx context.Context, background *sync.WaitGroup) {
-	for _, loop := range []func(context.Context){m.saveMaps, m.gossip, m.poll, m.reportMembership, m.reportNodes, m.planWhileLeading, m.raiseRules, m.confirmNewTypes, m.watchReadiness, m.adoptShardSchemaOnce, m.watchForVoidedLogs, m.watchForRollback, m.watchArchiveForRecovery, m.reportMissedPeriods, m.shipArchive, m.recordRetention, m.renewLeases, m.enlistStandbys, m.sealForPromotion} {
+	for _, loop := range []func(context.Context){m.saveMaps, m.gossip, m.poll, m.reportMembership, m.reportNodes, m.reportHotShards, m.planWhileLeading, m.raiseRules, m.confirmNewTypes, m.watchReadiness, m.adoptShardSchemaOnce, m.watchForVoidedLogs, m.watchForRollback, m.watchArchiveForRecovery, m.reportMissedPeriods, m.shipArchive, m.recordRetention, m.renewLeases, m.enlistStandbys, m.sealForPromotion} {
 		background.Go(func() { loop(ctx) })
 	}
 }

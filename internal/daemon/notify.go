@@ -80,21 +80,22 @@ func (m *member) reportNodes(ctx context.Context) {
 		// One empty report follows the last that named a peer, to withdraw it.
 		if namedSome || report.Silent != nil {
 			namedSome = report.Silent != nil
-			m.sendSilence(ctx, report)
+			tellPlanner(ctx, m, "/v1/peer/silence", m.peerSilence, report)
 		}
 		hearsMostPeers := 2*len(report.Silent) <= len(peers)
 		m.correctRecord(ctx, hearsMostPeers)
 	}
 }
 
-func (m *member) sendSilence(ctx context.Context, report silenceReport) {
+// tellPlanner posts a report to the catalog's primary, or has this node take it if it is that.
+func tellPlanner[R any](ctx context.Context, m *member, path string, take func(*http.Request, R) (struct{}, error), report R) {
 	ctx, cancel := context.WithTimeout(ctx, placement.ReportEvery)
 	defer cancel()
 	_, err := atCatalogPrimary(ctx, m, func(ctx context.Context, addr string) (struct{}, error) {
 		if addr == "" {
-			return m.peerSilence(nil, report)
+			return take(nil, report)
 		}
-		return struct{}{}, m.peers.At(addr).Call(ctx, http.MethodPost, "/v1/peer/silence", report, nil)
+		return struct{}{}, m.peers.At(addr).Call(ctx, http.MethodPost, path, report, nil)
 	})
 	if err != nil {
 		m.log.Debug("the planner didn't take a report", "error", err)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/health"
 	"github.com/latelydb/lately/internal/cluster/placement"
@@ -36,13 +37,13 @@ type plannerMailbox struct {
 	progress atomic.Pointer[progress]
 }
 
-// An observation tells the planner of one node's load, or of the peers that it can't hear.
+// An observation tells the planner of one node's load, of its hot shards, or of the peers that it can't hear.
 type observation func(*placement.Planner)
 
 // observationKey keeps only the latest observation of each kind from each node.
 type observationKey struct {
-	from   shardmap.NodeID
-	isLoad bool
+	from           shardmap.NodeID
+	isLoad, isHeat bool
 }
 
 type progress struct {
@@ -58,6 +59,18 @@ func (b *plannerMailbox) post(key observationKey, observe observation) bool {
 		b.pending[key] = observe
 	}
 	return b.pending != nil
+}
+
+// hasHeat reports whether a node waits for relief from a hot shard.
+func (b *plannerMailbox) hasHeat() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for key := range b.pending {
+		if key.isHeat {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *plannerMailbox) swapPending(next map[observationKey]observation) map[observationKey]observation {
@@ -78,12 +91,15 @@ func (b *plannerMailbox) remaining(current *shardmap.Map) *placement.Work {
 
 func (m *member) peerSilence(_ *http.Request, r silenceReport) (struct{}, error) {
 	now := time.Now()
-	from, known := m.latest.Load().Node(r.From)
-	observe := func(p *placement.Planner) { p.ObserveSilence(r.From, r.Silent, now) }
-	if r.Cluster != m.cluster || !known || from.IsGivenUp() || !m.planner.post(observationKey{from: r.From}, observe) {
-		return struct{}{}, errNotCatalogPrimary
+	return struct{}{}, m.takeReport(r.Cluster, observationKey{from: r.From}, func(p *placement.Planner) { p.ObserveSilence(r.From, r.Silent, now) })
+}
+
+func (m *member) takeReport(cluster [16]byte, key observationKey, observe observation) error {
+	from, known := m.latest.Load().Node(key.from)
+	if cluster != m.cluster || !known || from.IsGivenUp() || !m.planner.post(key, observe) {
+		return errNotCatalogPrimary
 	}
-	return struct{}{}, nil
+	return nil
 }
 
 // planWhileLeading runs a planner whenever this node is the catalog's primary.
@@ -143,7 +159,7 @@ func (m *member) plan(ctx context.Context) {
 			}
 		}
 		retry.Sleep(ctx, planEvery)
-		for len(awaited) == 0 && m.latest.Load() == current && time.Since(now) < idlePlanEvery && ctx.Err() == nil {
+		for len(awaited) == 0 && !m.planner.hasHeat() && m.latest.Load() == current && time.Since(now) < idlePlanEvery && ctx.Err() == nil {
 			retry.Sleep(ctx, planEvery)
 		}
 	}
@@ -191,11 +207,11 @@ func (m *member) surveyLoad(ctx context.Context, n shardmap.Node) *health.Answer
 	if answer == nil || answer.Starting {
 		return nil
 	}
-	m.planner.post(observationKey{from: n.ID, isLoad: true}, func(p *placement.Planner) { p.ObserveLoad(n.ID, loadOf(answer, asked)) })
+	m.planner.post(observationKey{from: n.ID, isLoad: true}, func(p *placement.Planner) { p.ObserveLoad(n.ID, loadOf(&answer.Report, asked)) })
 	return answer
 }
 
-func loadOf(a *health.Answer, asked time.Time) placement.Load {
+func loadOf(a *admin.Report, asked time.Time) placement.Load {
 	load := placement.Load{
 		At: asked, MemoryUsed: a.MemoryUsed, MemoryBudget: a.MemoryBudget, DiskFull: a.DiskFull, MostlyIdle: a.Busy < 0.5,
 		CopyBytes: map[shardmap.ShardID]int64{}, Lasting: map[shardmap.ShardID]placement.Bytes{}, DiskFree: a.DiskFree,

@@ -106,6 +106,7 @@ func (s *server) routes() http.Handler {
 	peerRoute("POST /v1/peer/join", memberPost(s, (*member).join))
 	peerRoute("POST /v1/peer/propose", memberPost(s, (*member).peerPropose))
 	peerRoute("POST /v1/peer/silence", memberPost(s, (*member).peerSilence))
+	peerRoute("POST /v1/peer/heat", memberPost(s, (*member).peerHeat))
 	peerRoute("POST /v1/peer/vouch", memberPost(s, (*member).vouchHere))
 	peerRoute("POST /v1/peer/recover", memberPost(s, (*member).recoverHere))
 	peerRoute("POST "+trustClockPath, memberPost(s, (*member).trustClock))

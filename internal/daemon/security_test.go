@@ -62,7 +62,7 @@ func TestEachCallNeedsItsRight(t *testing.T) {
 		"POST /v1/admin/give-up": "admin", "POST /v1/peer/vouch": "", "POST /v1/peer/trust-clock": "", "POST /v1/peer/missed": "",
 		"POST /v1/admin/end-lease": "admin", "POST /v1/admin/release-standbys": "admin",
 		"POST /v1/admin/takeover": "admin", "POST /v1/admin/replace": "admin", "POST /v1/admin/revocations": "admin",
-		"POST /v1/peer/silence": "", "GET /v1/peer/report": "",
+		"POST /v1/peer/silence": "", "POST /v1/peer/heat": "", "GET /v1/peer/report": "",
 	} {
 		method, path, _ := strings.Cut(call, " ")
 		for name, token := range tokens {

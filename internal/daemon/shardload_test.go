@@ -16,7 +16,7 @@ func TestAShardIsHotForItsReadsAndNotForABotsEvents(t *testing.T) {
 		{Shard: 1, Serving: true, ReadsPerSecond: 7000, UpdatesPerSecond: 8300},
 		{Shard: 2, Serving: true, ReadsPerSecond: 1500, UpdatesPerSecond: 21530},
 	}
-	led := loadOf(&answer, time.Now()).Primaries
+	led := loadOf(&answer.Report, time.Now()).Primaries
 	if usual, sale, bot := led[0].Rate, led[1].Rate, led[2].Rate; sale < 9*usual || bot >= 9*usual {
 		t.Errorf("a usual shard weighs %v, a sale's %v, and that of a bot whose checks are held back %v", usual, sale, bot)
 	}

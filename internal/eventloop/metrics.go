@@ -26,9 +26,7 @@ type metrics struct {
 	rates   atomic.Pointer[rates]
 
 	// The rest belongs to sample.
-	sampledAt                 time.Time
-	worked                    time.Duration
-	last                      [][2]uint64
+	meter                     WorkMeter
 	readBuckets, writeBuckets []uint64
 	flagged                   flaggedSampler
 }
@@ -68,7 +66,7 @@ func newMetrics(n *Node) *metrics {
 		quorumReads:     counter("lately_quorum_reads_total", "Reads that this node answered in their primary's place."),
 		refusals:        counters("lately_refusals_total", "Requests, or updates of a hot entity, that were turned away.", "cause"),
 		unsaved:         counters("lately_unsaved_updates_total", "Logged updates that added nothing.", "outcome"),
-		byShard:         make([]shardCounts, shards), last: make([][2]uint64, shards), sampledAt: time.Now(),
+		byShard:         make([]shardCounts, shards), meter: WorkMeter{at: time.Now()},
 		flagged: flaggedSampler{node: n},
 	}
 	m.Refused(wire.Overloaded.String(), 0)
@@ -98,21 +96,17 @@ func (m *metrics) Acknowledged(shard shardmap.ShardID, outcomes []byte, took tim
 
 // sample works out the rates since its last call.
 func (m *metrics) sample(loops *loopGroup) {
-	seconds := time.Since(m.sampledAt).Seconds()
-	m.sampledAt = time.Now()
+	seconds := time.Since(m.meter.at).Seconds()
 	r := &rates{
 		byShard: map[shardmap.ShardID]shardRates{},
 		readP99: recentP99(m.readSeconds, &m.readBuckets), writeP99: recentP99(m.writeSeconds, &m.writeBuckets),
 		flagged: m.flagged.sample(seconds),
 	}
-	worked := time.Duration(loops.busy.Load())
-	r.busy, m.worked = (worked-m.worked).Seconds()/seconds/float64(max(loops.limit.Load(), 1)), worked
-	for i := range m.byShard {
-		if now := [2]uint64{m.byShard[i].reads.Load(), m.byShard[i].updates.Load()}; now != m.last[i] {
-			r.byShard[shardmap.ShardID(i)] = shardRates{float64(now[0]-m.last[i][0]) / seconds, float64(now[1]-m.last[i][1]) / seconds}
-			m.last[i] = now
+	r.busy = m.meter.read(m, loops, func(id shardmap.ShardID, rates shardRates) {
+		if rates != (shardRates{}) {
+			r.byShard[id] = rates
 		}
-	}
+	})
 	m.rates.Store(r)
 }
 

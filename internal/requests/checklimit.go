@@ -69,6 +69,9 @@ func (s *Server) cutsOrdinaryChecks(now flow.Instant) bool {
 	return false
 }
 
+// HasBot reports whether the node has lately had checks with several hot keys.
+func (s *Server) HasBot(now flow.Instant) bool { return int64(now) < s.botUntil.Load() }
+
 // Worked counts a turn of one of so many loops that may run.
 func (s *Server) Worked(turn flow.Worked, loops int64) {
 	if s.loops.Load() != loops {
@@ -137,6 +140,9 @@ func (c *readCounts) count(op *operation) {
 	hotKeys := op.HotKeys
 	if op.hotKey {
 		hotKeys = max(hotKeys, 1) // as its client is about to hear
+	}
+	if hotKeys > 1 {
+		op.server.botUntil.Extend(op.now.Truncate(flow.DecayTime) + 2*flow.DecayTime) // the loops then seldom write it
 	}
 	class, rank, waited := flow.ClassOf(op.TimeLeft), flow.RankOf(hotKeys, op.hotClient), op.now-op.arrival
 	op.outOfTime = flow.IsLate(waited, op.TimeLeft)

@@ -64,7 +64,9 @@ type hotEntity struct {
 
 // isHotFor reports whether refusing the entity's writes of one kind would relieve the node. Nearly all events of a merchant in its sale come
 // with checks. Refusing its few others would save nothing, and would flag all of its answers.
-func (e *hotEntity) isHotFor(ofChecks bool) bool { return ofChecks && e.isHot() || flow.IsHot(e.plainShare) }
+func (e *hotEntity) isHotFor(ofChecks bool) bool {
+	return ofChecks && e.isHot() || flow.IsHot(e.plainShare)
+}
 
 func (e *hotEntity) isHot() bool { return flow.IsHot(e.share) }
 

@@ -76,6 +76,8 @@ type Server struct {
 	inquiries   inquiries
 	renewals    renewals
 	checksUntil flow.Deadline
+	// botUntil is the same for checks with several hot keys.
+	botUntil flow.Deadline
 	// These are the sums of what Worked was given.
 	worked, answering atomic.Int64
 	// loops and narrowAnswers are as in flow.Worked.

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -51,6 +53,8 @@ type loads struct {
 	shards map[shardmap.ShardID]ShardLoad
 	// weights holds each shard's last two rates, the older first, each as a multiple of the median rate at its time.
 	weights map[shardmap.ShardID][2]float64
+	// reported has the shards whose weights are their busy primaries' own word, which is newer than their surveys.
+	reported map[shardmap.ShardID]bool
 }
 
 func (l *loads) observe(node shardmap.NodeID, load Load) {
@@ -58,14 +62,30 @@ func (l *loads) observe(node shardmap.NodeID, load Load) {
 	for _, s := range load.Primaries {
 		l.shards[s.Shard] = s
 	}
-	rates := make([]float64, 0, len(l.shards))
-	for _, s := range l.shards {
+	usual := usualRate(maps.Values(l.shards))
+	for _, s := range load.Primaries {
+		l.weights[s.Shard] = [2]float64{l.weights[s.Shard][1], max(1, s.Rate/usual)}
+		delete(l.reported, s.Shard)
+	}
+}
+
+// usualRate returns the median, or quietRate if that is more.
+func usualRate(shards iter.Seq[ShardLoad]) float64 {
+	var rates []float64
+	for s := range shards {
 		rates = append(rates, s.Rate)
 	}
-	slices.Sort(rates)
-	for _, s := range load.Primaries {
-		l.weights[s.Shard] = [2]float64{l.weights[s.Shard][1], max(1, s.Rate/max(quietRate, rates[len(rates)/2]))}
+	if len(rates) == 0 {
+		return quietRate
 	}
+	slices.Sort(rates)
+	return max(quietRate, rates[len(rates)/2])
+}
+
+// outweighsItsHeat reports whether a shard's weight is worth handovers that the map doesn't have yet.
+func outweighsItsHeat(m *shardmap.Map, id shardmap.ShardID, weight float64) bool {
+	leastHot := 1 + hotShare*float64(len(m.Shards))/float64(max(len(m.Nodes), 1))
+	return weight >= max(2*float64(1+m.Shards[id].Heat), leastHot)
 }
 
 func (l *loads) isFresh(node shardmap.NodeID, now time.Time) bool {
@@ -104,11 +124,11 @@ func (l *loads) rooms(m *shardmap.Map) map[shardmap.NodeID]int64 {
 // or may have seen traffic start before the other shards' surveys did.
 func (l *loads) heats(m *shardmap.Map) []int {
 	heats := make([]int, len(m.Shards))
-	leastHot := 1 + hotShare*float64(len(m.Shards))/float64(max(len(m.Nodes), 1))
 	for i, s := range m.Shards {
-		weight := float64(1 + s.Heat)
-		if seen := l.weights[shardmap.ShardID(i)]; seen[0] > 0 {
-			if low, high := min(seen[0], seen[1]), max(seen[0], seen[1]); low >= max(2*weight, leastHot) && !l.nodes[s.Want[0]].MostlyIdle {
+		id, weight := shardmap.ShardID(i), float64(1+s.Heat)
+		if seen := l.weights[id]; seen[0] > 0 {
+			isBusy := l.reported[id] || !l.nodes[s.Want[0]].MostlyIdle
+			if low, high := min(seen[0], seen[1]), max(seen[0], seen[1]); isBusy && outweighsItsHeat(m, id, low) {
 				weight = low
 			} else if high <= 0.6*weight {
 				weight = high

@@ -52,7 +52,7 @@ func NewPlanner(replaceAfter time.Duration, now time.Time, pause func()) *Planne
 		replaceAfter: replaceAfter, pause: pause, noReplacementsUntil: now.Add(reportTTL), silenceReports: silenceReports{},
 		awaited: map[shardmap.NodeID]bool{}, closed: map[shardmap.NodeID]int64{},
 		loads: loads{
-			nodes: map[shardmap.NodeID]Load{}, shards: map[shardmap.ShardID]ShardLoad{}, weights: map[shardmap.ShardID][2]float64{},
+			nodes: map[shardmap.NodeID]Load{}, shards: map[shardmap.ShardID]ShardLoad{}, weights: map[shardmap.ShardID][2]float64{}, reported: map[shardmap.ShardID]bool{},
 		},
 	}
 }

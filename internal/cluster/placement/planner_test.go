@@ -323,3 +323,38 @@ func TestCatalogSurvivesAnyZone(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatReportsAHotShardIsRelievedWithoutASurvey(t *testing.T) {
+	f := newFleet(t, 6, 96, inZones(3))
+	host, watch := f.state.Map().Shards[5].Want[0], HotShardWatch{}
+	f.planner.ObserveLoad(host, Load{MostlyIdle: true})
+	look := func(mostlyIdle bool, led int, hotRate float64) []HotShard {
+		load := Load{MostlyIdle: mostlyIdle, Primaries: []ShardLoad{{Shard: 5, Rate: hotRate}}}
+		for id := range shardmap.ShardID(led - 1) {
+			load.Primaries = append(load.Primaries, ShardLoad{Shard: 6 + id, Rate: 1000})
+		}
+		return watch.Observe(f.state.Map(), load)
+	}
+	for name, found := range map[string][]HotShard{
+		"on an idle node":        slices.Concat(look(true, 16, 20_000), look(true, 16, 20_000), look(true, 16, 20_000)),
+		"for a moment":           slices.Concat(look(false, 16, 20_000), look(false, 16, 1000)),
+		"that is merely busy":    slices.Concat(look(false, 16, 4000), look(false, 16, 4000)),
+		"while others come back": slices.Concat(look(false, 8, 20_000), look(false, 12, 20_000), look(false, 16, 20_000)),
+	} {
+		if found != nil {
+			t.Errorf("a shard %s was reported: %v", name, found)
+		}
+	}
+	for _, hot := range slices.Concat(look(false, 16, 20_000), look(false, 16, 20_000)) {
+		f.planner.ObserveHotShard(hot)
+	}
+	f.settle()
+	for id, s := range f.state.Map().Shards {
+		if (s.Want[0] == host) != (id == 5) {
+			t.Errorf("shard %d is led by node %d, and the hot shard was on %d", id, s.Want[0], host)
+		}
+	}
+	if found := slices.Concat(look(false, 16, 20_000), look(false, 16, 20_000)); found != nil {
+		t.Errorf("the map has the shard's heat, and it is still reported: %v", found)
+	}
+}
