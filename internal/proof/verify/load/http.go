@@ -186,7 +186,8 @@ func readReply(r *request, status int, body []byte, call *history.Call) error {
 			w.Status = history.Unknown // it was rejected before all its entities had decided
 		}
 	}
-	if want == http.StatusServiceUnavailable && reply.Error.Code == "hot_key" && len(r.questions) > 0 {
+	isOverload := reply.Error.Code == "hot_key" || reply.Error.Code == "overloaded"
+	if want == http.StatusServiceUnavailable && isOverload && len(r.questions) > 0 {
 		want = http.StatusTooManyRequests
 	}
 	// A check that saves after has answers beside an event that is unknown, and so has one whose event is unattributed.
