@@ -8,9 +8,9 @@ import (
 
 // List gathers items until they are taken. Looking at an empty one takes no lock.
 type List[T any] struct {
-	hasAny atomic.Bool
-	mu     sync.Mutex
-	items  []T
+	count atomic.Int64
+	mu    sync.Mutex
+	items []T
 }
 
 // Add appends an item.
@@ -18,11 +18,14 @@ func (l *List[T]) Add(item T) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.items = append(l.items, item)
-	l.hasAny.Store(true)
+	l.count.Store(int64(len(l.items)))
 }
 
 // HasAny reports whether Take would return anything.
-func (l *List[T]) HasAny() bool { return l.hasAny.Load() }
+func (l *List[T]) HasAny() bool { return l.Len() > 0 }
+
+// Len returns how many items it would.
+func (l *List[T]) Len() int { return int(l.count.Load()) }
 
 // Take returns the items so far. It keeps the memory of spare, which may be nil, for the next ones.
 func (l *List[T]) Take(spare []T) []T {
@@ -33,6 +36,6 @@ func (l *List[T]) Take(spare []T) []T {
 	defer l.mu.Unlock()
 	items := l.items
 	l.items = spare[:0]
-	l.hasAny.Store(false)
+	l.count.Store(0)
 	return items
 }

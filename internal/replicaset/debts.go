@@ -56,6 +56,7 @@ func (rp *ReadPath) oweLocked(c *Check, wallMs int64) {
 	var room [256]byte
 	t.counted = codec.AppendCommand(t.counted, c.Query.AppendCommand(room[:0], c.Salt))
 	rp.awaitOpenBatch(c.Shard)
+	rp.stopGathering()
 }
 
 // takeCounted enters the updates that workers have left in the ledger. It returns their entry, or nil.

@@ -167,6 +167,7 @@ func (rp *ReadPath) NoteFailedEntry(id shardmap.ShardID) {
 	defer p.tail.mu.Unlock()
 	p.tail.failed, p.tail.hasFailed = p.tail.number, true
 	rp.awaitOpenBatch(id)
+	rp.stopGathering()
 }
 
 // awaitsHost reports whether an entry has failed of which the host has yet to take note.

@@ -219,14 +219,24 @@ func TestASecondaryThatHasMissedAForwardSoonPassesAgain(t *testing.T) {
 	tell(t, nearZones, func(s *story) {
 		const checks = 100
 		callers, hasLost, passed := []*caller{s.clientBeside(s.n2), s.clientBeside(s.n3)}, false, 0
+		type batchAt struct {
+			node   nodeID
+			number tail.Number
+		}
+		given := map[batchAt]int{}
 		s.intercept(1, 0, replica.Append)
 		s.watch(func(f *replicaset.Frame) {
 			if f.To == 3 && !hasLost && slices.ContainsFunc(f.Tails.Forwards, func(m tail.Forward) bool { return len(m.Batches) > 0 }) {
 				f.Tails.Forwards, hasLost = nil, true
 			}
+			for _, m := range f.Tails.Forwards {
+				for range tail.Passes(m.Passes) {
+					given[batchAt{f.To, m.Through}]++
+				}
+			}
 			for _, m := range f.Tails.Confirms {
 				if f.From == 3 && m.HasPassed {
-					passed++
+					passed += given[batchAt{3, m.Through}]
 				}
 			}
 		})

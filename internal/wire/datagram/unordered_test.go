@@ -59,6 +59,17 @@ func TestAMessageIsInNoOtherDatagramUntilItIsReleased(t *testing.T) {
 	p.expectReplies(t, "next", "refusal")
 }
 
+func TestARepairForALateMessageBringsNoSecondCopy(t *testing.T) {
+	p, node := passingPair()
+	late, _ := node.Seal(nil, frameOf("late"), nil)
+	p.caller.Repair(0, false)
+	p.settle().atClient(late.Packet)
+	node.Release(late.Number, nil, true)
+	if p.expectReplies(t, "late"); len(p.toClient) > 0 {
+		t.Errorf("the node sent %d datagrams", len(p.toClient))
+	}
+}
+
 func TestANodeSendsItsOwnCopiesUntilPassedOnesArriveAgain(t *testing.T) {
 	p, node := passingPair()
 	lost, _ := node.Seal(nil, frameOf("lost"), nil)

@@ -1,0 +1,63 @@
+package replicaset
+
+import (
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
+)
+
+// A step and a frame cost about as much for one batch as for a dozen. So a busy node leaves its open batches to gather for a moment.
+// To the protocol that is a later step: a worker could always add to a batch just after a step had passed it by.
+// journal/fuller-forwards.md has the measurements.
+const (
+	// Batches wait until gatherTime after the last were taken, or until there are more than gatheredBatches.
+	gatherTime, gatheredBatches = 400 * time.Microsecond, 11
+	// They wait only on a node that has lately had one in each busyBatchGap. On any other, few would share a frame.
+	busyBatchGap = gatherTime / 4
+)
+
+// batchSpacing decides which steps take the open batches.
+type batchSpacing struct {
+	takenAt replica.Instant
+	// busyness gains busyBatchGap with each batch, and loses the time that passes.
+	busyness time.Duration
+}
+
+// noteTaken reports whether the next batches are to gather.
+func (s *batchSpacing) noteTaken(now replica.Instant, batches int) bool {
+	const busyFrom = 32 * busyBatchGap // more than one caller's burst has
+	s.busyness = min(max(s.busyness-(now-s.takenAt), 0)+time.Duration(batches)*busyBatchGap, 2*busyFrom)
+	s.takenAt = now
+	return batches > 0 && s.busyness > busyFrom
+}
+
+// hasBatchesToTake reports whether more are awaited than may gather.
+func (rp *ReadPath) hasBatchesToTake() bool { return rp.awaitedTails.Len() > int(rp.mayGather.Load()) }
+
+// stopGathering has the next step take the open batches. It follows awaitOpenBatch.
+func (rp *ReadPath) stopGathering() { rp.mayGather.Store(0) }
+
+// gathersBatches reports whether this step leaves the open batches to a later one. None does in which a group's roles, schema or
+// roster may change, since those decisions rest on what the batches tell of failed entries.
+func (h *Host) gathersBatches() bool {
+	rp := h.readPath
+	if rp.mayGather.Load() == 0 || rp.hasBatchesToTake() || h.now.Mono >= h.tailsDue {
+		return false
+	}
+	return len(h.servingOn) == 0 && !slices.ContainsFunc(h.dirty, func(g *group) bool { return !g.isSteady })
+}
+
+// takeAwaitedShards sets spareShards, and returns when the next batches are to be taken if they gather.
+func (h *Host) takeAwaitedShards() replica.Instant {
+	rp, due, mayGather := h.readPath, flow.Never, int32(0)
+	if h.spacing.noteTaken(h.now.Mono, rp.awaitedTails.Len()) {
+		due, mayGather = h.now.Mono+gatherTime, gatheredBatches
+	}
+	if rp.mayGather.Load() != mayGather { // before the shards are taken, or it could undo a stopGathering for one that isn't
+		rp.mayGather.Store(mayGather)
+	}
+	h.spareShards = rp.awaitedTails.Take(h.spareShards)
+	return due
+}
