@@ -10,7 +10,7 @@ import (
 
 // copyTail is a copy's state of its shard's tail. The batches themselves are in the host's tail.Store.
 type copyTail struct {
-	// The copy has every batch of held's epoch up to there, but for those up to covered, which are committed.
+	// The copy has every batch of held's epoch up to there, but for those that other holders have, and those up to covered, which are committed.
 	held, covered tail.Place
 	// flags are as its primary has last asked.
 	flags flags

@@ -16,7 +16,7 @@ type Forward struct {
 	Group          shardmap.ShardID
 	Epoch          replica.Epoch
 	After, Through Number
-	// Batches is a run of those that have updates.
+	// Batches is a run of those that have updates, and that no majority holds yet.
 	Batches []byte
 	// Covered says that the log has committed every batch up to this place. It is zero until that holds for all earlier epochs.
 	Covered Place
@@ -33,7 +33,7 @@ type Forward struct {
 type Confirm struct {
 	Group shardmap.ShardID
 	Epoch replica.Epoch
-	// Through is the Forward's. The sender has every batch up to Held that isn't covered.
+	// Through is the Forward's. The sender has every batch up to Held that it was to hold.
 	Through, Held Number
 	// Covered is how far it has trimmed its tail.
 	Covered Place

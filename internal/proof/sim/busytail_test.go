@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
+	"github.com/latelydb/lately/internal/tail"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/datagram"
 )
@@ -120,5 +122,33 @@ func TestAnAnswerThatIsPassedLateIsSentOnce(t *testing.T) {
 		passed, packets := s.stats[answersPassed]-before, r.packets()-packets
 		s.expect(hasRetried && passed == checks && packets < 3*checks+checks/4, "%d answers were passed, and the clients had %d packets", passed, packets)
 		s.watch(func(*replicaset.Frame) {})
+	})
+}
+
+// The checks go through the two secondaries in turn, and the log commits none of their events.
+func TestABatchThatAMajorityHoldsGoesToNoOtherCopy(t *testing.T) {
+	tell(t, nearZones, func(s *story) {
+		const checks = 20
+		senders, other, batches := []*caller{s.clientBeside(s.n2), s.clientBeside(s.n3)}, s.newClient(), map[nodeID]int{}
+		s.oracle.keyWithRoom(0, eventsPerKey)
+		s.intercept(1, 0, replica.Append)
+		s.watch(func(f *replicaset.Frame) {
+			for _, m := range f.Tails.Forwards {
+				for range tail.Batches(m.Batches) {
+					batches[f.To]++
+				}
+			}
+		})
+		var calls []*call
+		for i := range checks {
+			calls = append(calls, s.pendingChecks(senders[i%2], 1)...)
+			s.run(2 * betweenZones)
+		}
+		s.expect(min(batches[2], batches[3]) > 0 && batches[2]+batches[3] < checks*3/2, "of %d batches, the copies were sent %v", checks, batches)
+		s.killSender(senders[0])
+		s.killSender(senders[1])
+		s.n1.cutPower()
+		s.watch(func(*replicaset.Frame) {})
+		s.expectNothingLost(other, calls)
 	})
 }

@@ -15,10 +15,10 @@ func (s *search) sealAnswer(st state, epoch, event, id uint8) {
 	if p.config.roster[id] != 0 {
 		holders |= one(id)
 	}
-	if st.pass.batches != 0 || id == p.node || !p.admitted.has(event) || !p.isMajority(s.withoutLeaving(p, holders)) {
+	if st.pass.batches != 0 || id == p.node || !p.admitted.has(event) || st.pending.has(event) || !p.isMajority(s.withoutLeaving(p, holders)) {
 		return
 	}
-	st.pass = pass{epoch, event, id, p.config.roster[id], p.admitted}
+	st.pass = pass{epoch, event, id, p.config.roster[id], s.unheld(&st, epoch)}
 	s.add(&st, "", "n%d is sent the answer that calls event %d pending", id, event)
 }
 

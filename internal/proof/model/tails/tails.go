@@ -31,6 +31,7 @@ const (
 	APasserHoldsTheBatches
 	ASuccessorReportsLast
 	AnHeirHasEnoughTails
+	OnlyHeldBatchesAreLeftOut
 	RuleCount
 )
 
@@ -228,11 +229,11 @@ func (s *search) admit(st state, epoch uint8) {
 	st.events++
 	st.bornIn[epoch] |= one(event)
 	p.admitted |= one(event)
-	s.hold(&st, epoch, p.node)
+	s.hold(&st, epoch, p.node, p.admitted)
 	s.add(&st, "", "n%d admits event %d", p.node, event)
 }
 
-func (s *search) hold(st *state, epoch, id uint8) {
+func (s *search) hold(st *state, epoch, id uint8, sent set) {
 	p, n := &st.primaries[epoch], &st.nodes[id]
 	if p.isSettled || !s.keeps(OnlyASettledPrimaryTrims) {
 		for earlier := range epoch {
@@ -240,7 +241,7 @@ func (s *search) hold(st *state, epoch, id uint8) {
 		}
 		n.tail &^= st.bornIn[epoch] &^ p.admitted
 	}
-	n.tail |= p.admitted
+	n.tail |= sent
 	for event := range st.events {
 		if p.admitted.has(event) && (n.name == p.config.roster[id] || !s.keeps(OnlyListedHoldersCount)) {
 			p.holders[event] |= one(id)
@@ -248,10 +249,18 @@ func (s *search) hold(st *state, epoch, id uint8) {
 	}
 }
 
+// unheld returns the events that a primary forwards. It leaves out those that a majority holds, and counts the receiver among their holders too.
+func (s *search) unheld(st *state, epoch uint8) set {
+	if !s.keeps(OnlyHeldBatchesAreLeftOut) {
+		return st.primaries[epoch].admitted & one(st.events-1)
+	}
+	return st.primaries[epoch].admitted &^ st.pending
+}
+
 func (s *search) forward(st state, epoch, id uint8) {
 	if n := &st.nodes[id]; n.epoch <= epoch || st.succeeds(id, epoch) || !s.keeps(ALaterEpochHoldsNoMore) {
 		n.epoch = max(n.epoch, epoch)
-		s.hold(&st, epoch, id)
+		s.hold(&st, epoch, id, s.unheld(&st, epoch))
 		s.add(&st, "", "n%d takes the tail of epoch %d", id, epoch)
 	}
 }

@@ -6,11 +6,12 @@ import (
 )
 
 var scenarios = map[string]Bounds{
-	"elections":     {Nodes: 3, Epochs: 3, Events: 2, Reboots: 2},
-	"handovers":     {Nodes: 3, Epochs: 2, Events: 2, Reboots: 1, Handovers: true},
-	"two handovers": {Nodes: 3, Epochs: 3, Events: 1, Reboots: 1, Handovers: true},
-	"rosters":       {Nodes: 3, Epochs: 2, Events: 1, Reboots: 2, Changes: 2},
-	"moves":         {Nodes: 4, Epochs: 2, Events: 1, Reboots: 1, Changes: 2},
+	"elections":                  {Nodes: 3, Epochs: 3, Events: 2, Reboots: 2},
+	"handovers":                  {Nodes: 3, Epochs: 2, Events: 2, Reboots: 1, Handovers: true},
+	"two handovers":              {Nodes: 3, Epochs: 3, Events: 1, Reboots: 1, Handovers: true},
+	"two events across a roster": {Nodes: 3, Epochs: 2, Events: 2, Reboots: 1, Changes: 1},
+	"rosters":                    {Nodes: 3, Epochs: 2, Events: 1, Reboots: 2, Changes: 2},
+	"moves":                      {Nodes: 4, Epochs: 2, Events: 1, Reboots: 1, Changes: 2},
 }
 
 func TestPromisesHold(t *testing.T) {
@@ -31,7 +32,7 @@ func TestPromisesHold(t *testing.T) {
 func TestEveryRuleIsNeeded(t *testing.T) {
 	for rule := AllRules + 1; rule < RuleCount; rule++ {
 		bounds := Bounds{Nodes: 3, Epochs: 3, Events: 1, Reboots: 2, Changes: 1, Without: rule}
-		if rule == ASuccessorReportsLast || rule == AnHeirHasEnoughTails {
+		if rule == ASuccessorReportsLast || rule == AnHeirHasEnoughTails || rule == OnlyHeldBatchesAreLeftOut {
 			bounds = Bounds{Nodes: 3, Epochs: 2, Events: 2, Reboots: 1, Handovers: true, Without: rule}
 		}
 		_, story := Check(bounds)
