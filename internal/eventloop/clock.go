@@ -23,8 +23,8 @@ var clockAnchor atomic.Pointer[anchor]
 // systemClock is the machine's clock, for readers.
 type systemClock struct{}
 
-func (systemClock) WallMs() int64       { return time.Now().UnixMilli() }
-func (systemClock) Mono() time.Duration { return now().Mono }
+func (systemClock) Now() replicaset.Time { return now() }
+func (systemClock) Mono() time.Duration  { return now().Mono }
 
 func now() replicaset.Time { return anchoredTime(&clockAnchor, sinceBoot) }
 

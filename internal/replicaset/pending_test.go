@@ -57,6 +57,7 @@ func newPrimary(t *testing.T) *primary {
 	return p
 }
 
+func (p *primary) Now() Time             { return Time{Mono: p.now, WallMs: p.WallMs()} }
 func (p *primary) WallMs() int64         { return noon + p.now.Milliseconds() }
 func (p *primary) Mono() replica.Instant { return p.now }
 

@@ -25,7 +25,7 @@ func (rp *ReadPath) SetRegionLease(lease RegionLease) { rp.regionLease.Store(&le
 // is set right, and the node serves nothing while that is behind its peers'.
 func (rp *ReadPath) HasRegionLease(now replica.Instant, clock Clock) bool {
 	until := rp.regionLease.Load().Until
-	return until == NoStandby.Until || now < until.Mono && clock.WallMs() < until.WallMs
+	return until == NoStandby.Until || now < until.Mono && clock.Now().WallMs < until.WallMs
 }
 
 // LeaseClock judges the region's lease by a client's clock, since all of the region's nodes may have been frozen with theirs.

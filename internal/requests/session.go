@@ -100,9 +100,8 @@ func (s *Session) arrival(r *wire.Request, notBefore, now flow.Instant) flow.Ins
 // sending bounds when a request was sent. It reads the clock afresh, since the turn may have begun before a freeze, and the request
 // have come after it.
 func (s *Server) sending(session *Session, r *wire.Request) replicaset.Sending {
-	now := s.config.Clock.Mono()
 	if s.readPath.FreezesWith(r.Boot) {
-		return replicaset.Sending{ReceivedAt: now}
+		return replicaset.Sending{ReceivedAt: s.config.Clock.Mono()}
 	}
-	return session.Clock.Note(r.SentAt, replicaset.Time{Mono: now, WallMs: s.config.Clock.WallMs()})
+	return session.Clock.Note(r.SentAt, s.config.Clock.Now())
 }

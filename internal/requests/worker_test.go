@@ -101,7 +101,7 @@ func TestOperationsKeepTheirOrderThoughAnotherClientsComeBetween(t *testing.T) {
 
 func TestARequestThatWasSentAfterTheRegionsLeaseIsRefused(t *testing.T) {
 	a := newAdmitting(t)
-	now := replicaset.Time{Mono: a.server.config.Clock.Mono(), WallMs: a.server.config.Clock.WallMs()}
+	now := a.server.config.Clock.Now()
 	until := replicaset.Time{Mono: now.Mono + time.Minute, WallMs: now.WallMs + 60_000}
 	a.server.readPath.SetRegionLease(replicaset.RegionLease{Until: until})
 	a.session.LeaseClock = replicaset.NewLeaseClock(until.WallMs+1, now)

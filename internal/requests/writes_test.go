@@ -40,8 +40,8 @@ func (c *recordingConn) Send(frames []byte) {
 
 type stoppedClock struct{}
 
-func (stoppedClock) WallMs() int64      { return 1 }
-func (stoppedClock) Mono() flow.Instant { return time.Second }
+func (c stoppedClock) Now() replicaset.Time { return replicaset.Time{Mono: c.Mono(), WallMs: 1} }
+func (stoppedClock) Mono() flow.Instant     { return time.Second }
 
 type noMetrics struct{}
 

@@ -77,8 +77,9 @@ func newTestNode(id uint64) *testNode {
 	return n
 }
 
-func (n *testNode) Mono() time.Duration { return n.clocks.Mono }
-func (n *testNode) WallMs() int64       { return n.clocks.WallMs }
+func (n *testNode) Mono() time.Duration  { return n.clocks.Mono }
+func (n *testNode) Now() replicaset.Time { return n.clocks }
+func (n *testNode) WallMs() int64        { return n.clocks.WallMs }
 
 func (n *testNode) wantLease(t *testing.T, want bool) {
 	t.Helper()

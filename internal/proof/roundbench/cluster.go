@@ -31,8 +31,9 @@ const (
 
 type clock struct{ at time.Duration }
 
-func (c *clock) Mono() time.Duration { return c.at }
-func (c *clock) WallMs() int64       { return firstMs + c.at.Milliseconds() }
+func (c *clock) Now() replicaset.Time { return replicaset.Time{Mono: c.at, WallMs: c.WallMs()} }
+func (c *clock) Mono() time.Duration  { return c.at }
+func (c *clock) WallMs() int64        { return firstMs + c.at.Milliseconds() }
 
 // counts stands in for the clients' connections, and for the nodes' metrics.
 type counts struct{ answers, updates, entries int }
@@ -106,7 +107,7 @@ func newMap(s *schema.Schema, shards int) *shardmap.Map {
 func newCluster(m *shardmap.Map, dir string) *cluster {
 	c := &cluster{clock: clock{time.Millisecond}}
 	for _, member := range m.Nodes {
-		pool, at := engine.NewPool(), replicaset.Time{Mono: c.at, WallMs: c.WallMs()}
+		pool, at := engine.NewPool(), c.Now()
 		s, state, err := store.Open(store.Config{
 			FS: disk.OS, Dir: must(os.MkdirTemp(dir, "")), Mark: &mark.Mem{TailBytes: 6 << 20}, Pool: pool, Self: member.ID, Map: m, Bootstrap: true, WallMs: at.WallMs,
 		})
@@ -127,7 +128,7 @@ func newCluster(m *shardmap.Map, dir string) *cluster {
 
 func (c *cluster) step(n *node, synced replica.Address) {
 	began, h := time.Now(), n.host
-	h.Advance(replicaset.Time{Mono: c.at, WallMs: c.WallMs()})
+	h.Advance(c.Now())
 	for _, f := range n.frames {
 		h.Receive(f)
 		f.Recycle()

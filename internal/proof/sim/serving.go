@@ -247,9 +247,9 @@ type loopClock struct{ p *process }
 
 func (k loopClock) Mono() time.Duration { return k.p.Mono() + k.p.spent }
 
-// WallMs is read between a reader's look at the view and its read of the state, so this is where a read stalls.
-func (k loopClock) WallMs() int64 {
-	c, wallMs := k.p.c, k.p.WallMs()
+// Now is read between a reader's look at the view and its read of the state, so this is where a read stalls.
+func (k loopClock) Now() replicaset.Time {
+	c, now := k.p.c, replicaset.Time{Mono: k.Mono(), WallMs: k.p.WallMs()}
 	if stall := k.p.stall; k.p.datesRequest {
 		k.p.datesRequest = false
 	} else if stall > 0 {
@@ -259,7 +259,7 @@ func (k loopClock) WallMs() int64 {
 		c.run(stall)
 		c.probes.readStalls = readStalls
 	}
-	return wallMs
+	return now
 }
 
 // loopCosts implements requests.Metrics, and charges the present turn for its work.
