@@ -117,6 +117,7 @@ type update struct {
 	inputs []input
 	time   int64
 	hash   hashing.KeyHash
+	bound  uint64 // binds id to the entity
 	id     dedup.ID
 	idHash uint64 // places id in the shard's ID index
 	event  uint64 // a hash of the event's ID alone
@@ -288,9 +289,8 @@ func (a *Applier) parseUpdates(p *batchSlice, batch *codec.Batch, end int) {
 			p.lateEntities |= 1 << (e.ordinal & 31)
 		}
 		id := body.Bytes(0, codec.IDBytes)
-		var bound uint64
-		u.hash, bound = hashing.Both(&st.index.KeyHasher, &st.binder, u.key)
-		u.id = dedup.NewID(id, bound)
+		u.hash, u.bound = hashing.Both(&st.index.KeyHasher, &st.binder, u.key)
+		u.id = dedup.NewID(id, u.bound)
 		u.event, _ = codec.IdentityOf(id)
 		job.Claims = append(job.Claims, batch.ClaimOf(u.id.Low))
 		if st.index.Directory != nil {

@@ -92,7 +92,7 @@ func TestACheckThatCountsPendingUpdatesIsAnsweredInTheMidstOfItsEntitysEntry(t *
 		var plan codec.Plan
 		r.codec.Plan(&plan, []api.Question{question("shop", "s", "cards", hour)})
 		r.codec.SaveAfter(&plan, r.updatesOf(events[0]))
-		if r.shard.store.inEntry && r.shard.partial.bearsOn(codec.ParseQuery(plan.Queries[0].Data)) {
+		if r.shard.store.inEntry && r.shard.partial.bearsOn(r.shard.store, codec.ParseQuery(plan.Queries[0].Data)) {
 			t.Error("the read would wait for the entry")
 		} else if got, _ := w.ask(question("shop", "s", "cards", hour), events[0]); got != "100" {
 			t.Errorf("after %d reads, the shop has %s cards, and should have 100", reads, got)

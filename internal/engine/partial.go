@@ -1,10 +1,6 @@
 package engine
 
-import (
-	"hash/maphash"
-
-	"github.com/latelydb/lately/internal/wire/codec"
-)
+import "github.com/latelydb/lately/internal/wire/codec"
 
 // The applier releases a shard between the groups of a large entry, so that reads needn't wait for all of it. An answer names
 // the last whole entry as its position, which is true unless the entry under way has changed its entity. Such a read waits.
@@ -16,27 +12,28 @@ type partialEntry struct {
 	changed [1 << 10]uint64
 }
 
-var partialSeed = maphash.MakeSeed()
-
-func (p *partialEntry) bitOf(key []byte) (word *uint64, bit uint64) {
-	hash := maphash.Bytes(partialSeed, key)
+// bitOf takes the hash that binds IDs to an entity.
+func (p *partialEntry) bitOf(hash uint64) (word *uint64, bit uint64) {
 	return &p.changed[hash/64%uint64(len(p.changed))], 1 << (hash % 64)
 }
 
 func (p *partialEntry) add(updates []update) {
 	for i := range updates {
-		word, bit := p.bitOf(updates[i].key)
+		word, bit := p.bitOf(updates[i].bound)
 		*word |= bit
 	}
 }
 
 // bearsOn reports whether the entry may have changed the answer to a query.
-func (p *partialEntry) bearsOn(query *codec.ParsedQuery) bool {
+func (p *partialEntry) bearsOn(st *store, query *codec.ParsedQuery) bool {
 	if codec.IsInspection(query.Data) {
 		return false
 	}
-	word, bit := p.bitOf(query.Key)
-	return p.all || *word&bit != 0 && !query.Event.Use.CountsPending()
+	if p.all || query.Event.Use.CountsPending() {
+		return p.all
+	}
+	word, bit := p.bitOf(st.boundHash(query.Key))
+	return *word&bit != 0
 }
 
 // beginPartial is called, with no lock held, before a shard is released in the midst of an entry.
@@ -73,7 +70,7 @@ func (s *Shard) pauseEntry(partial *partialEntry) { s.partial, s.store.inEntry =
 // lockFor takes the shard's read lock, at a moment at which a query's entity is as some whole entry has left it.
 func (s *Shard) lockFor(query *codec.ParsedQuery) {
 	s.mu.RLock()
-	if s.store.inEntry && s.partial.bearsOn(query) {
+	if s.store.inEntry && s.partial.bearsOn(s.store, query) {
 		s.entryIsAwaited.Store(true)
 		s.mu.RUnlock()
 		s.wholeEntry.RLock()
