@@ -34,10 +34,10 @@ func (t *pendingTotals) foldGroup(in input, time, sign int64) {
 		cell, _ = in.object.groupAt(nil, cell, time)
 	}
 	totals, key := t.of(in.object), setMember{in.object, maphash.Bytes(cellsSeed, cell)}
-	m, found := t.members.get(key)
+	m, found := t.members.get(key.flat())
 	if !found {
 		m.update, totals.groups = len(totals.groups), append(totals.groups, pendingGroup{cell: cell})
-		t.members.set(key, m)
+		t.members.set(key.flat(), m)
 	}
 	t.foldInto(&totals.groups[m.update].objectTotals, counted, time, sign)
 }
@@ -81,7 +81,7 @@ func (st *recordState) eachGroup(v *view, g *groupRows, visit func(cell, stored 
 			room--
 			stored, added := storedGroupOf(cells), (*objectTotals)(nil)
 			if len(pending) > 0 {
-				if m, found := v.pending.members.get(setMember{v.object, maphash.Bytes(cellsSeed, stored.cell)}); found {
+				if m, found := v.pending.members.get(setMember{v.object, maphash.Bytes(cellsSeed, stored.cell)}.flat()); found {
 					g.isStored[m.update], added = true, &pending[m.update].objectTotals
 				}
 			}

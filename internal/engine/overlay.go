@@ -38,8 +38,8 @@ type Overlay struct {
 	// The rest is about the first judged of the updates.
 	basis  overlayBasis
 	judged int
-	inputs []input               // of the counted updates
-	byID   smallMap[uint64, int] // the counted update of each ID
+	inputs []input      // of the counted updates
+	byID   flatMap[int] // the counted update of each ID
 	// unadmitted is how many of them are neither saved nor taken.
 	unadmitted int
 	// nearLimit says that a counted one may be rejected as late or early.
@@ -150,22 +150,21 @@ func (o *Overlay) Saved() iter.Seq[[]byte] {
 
 // Reset empties the overlay.
 func (o *Overlay) Reset() {
-	// Clearing a map takes as long as it ever was large, which the next entity shouldn't pay for.
 	o.byID.free()
 	o.totals.members.free()
 	const keptBodyBytes = 256 << 10 // a busy entity fills its next overlay as far as its last
 	if cap(o.bodies) > keptBodyBytes {
-		o.bodies = nil
+		o.bodies, o.updates, o.inputs, o.totals.objects = nil, nil, nil, nil // the others point into it, even past their ends
 	}
 	o.Clear()
 }
 
 // Clear empties the overlay, and keeps all of its memory for the same entity.
 func (o *Overlay) Clear() {
-	o.updates, o.inputs, o.bodies = emptied(o.updates), emptied(o.inputs), o.bodies[:0]
+	o.updates, o.inputs, o.bodies = o.updates[:0], o.inputs[:0], o.bodies[:0]
 	o.CatchUp = nil
 	o.Incomplete = false
-	o.settled, o.ownAt = 0, 0
+	o.settled, o.judged, o.ownAt = 0, 0, 0
 	o.basis = overlayBasis{}
 }
 
@@ -287,7 +286,9 @@ func (r *overlayRead) revivesMembers(later int64) bool {
 }
 
 func (r *overlayRead) startOver() {
-	r.updates = slices.DeleteFunc(r.updates, func(u pendingUpdate) bool { return u.saved })
+	if r.judged > 0 {
+		r.updates = slices.DeleteFunc(r.updates, func(u pendingUpdate) bool { return u.saved })
+	}
 	r.byID.clear()
 	r.totals.reset(r.entity)
 	r.inputs = r.inputs[:0]
@@ -302,7 +303,7 @@ func (r *overlayRead) retireSince(position uint64) bool {
 	for ids := &r.st.ids; position < ids.Tail; {
 		for log := ids.BytesFrom(position, ids.Tail); len(log) > 0; log, position = log[dedup.IDBytes:], position+1 {
 			id := dedup.LoadID(log)
-			i, counted := r.byID.get(id.Low)
+			i, counted := r.byID.get(flatKey{hash: id.Low})
 			if !counted {
 				continue
 			}
@@ -313,7 +314,7 @@ func (r *overlayRead) retireSince(position uint64) bool {
 			for _, in := range r.inputs[u.inputsStart:u.inputsEnd] {
 				r.subtract(in, u.time, i)
 			}
-			r.byID.remove(id.Low)
+			r.byID.remove(flatKey{hash: id.Low})
 			r.markTaken(u)
 			u.saved = true
 			r.settled++
@@ -361,7 +362,7 @@ func (r *overlayRead) addOwn(event *codec.OwnEvent, version uint32) {
 	if isNew {
 		r.updates, r.AwaitsAdmission = append(r.updates, own), true
 		r.ownAt = len(r.updates)
-	} else if first, repeats := r.byID.get(u.id.Low); repeats {
+	} else if first, repeats := r.byID.get(flatKey{hash: u.id.Low}); repeats {
 		r.repeatOwn(&own, r.updates[first].taken, event.Use)
 	}
 	if isNew && event.Use == codec.CountEvent {
@@ -423,7 +424,7 @@ func (r *overlayRead) judge(p *pendingUpdate, u *update) (_ codec.Verdict, isNew
 	if p.saved {
 		r.reviewMembers(u.inputs)
 	}
-	first, repeats := r.byID.get(u.id.Low)
+	first, repeats := r.byID.get(flatKey{hash: u.id.Low})
 	switch {
 	case st.mayBeErased(u.time) && st.erased(u, outcome == codec.Saved):
 		u.inputs = nil // only its ID is saved
@@ -508,5 +509,5 @@ func (r *overlayRead) countNext(u *update) {
 		}
 	}
 	p.inputsEnd = len(r.inputs)
-	r.byID.set(u.id.Low, i)
+	r.byID.set(flatKey{hash: u.id.Low}, i)
 }

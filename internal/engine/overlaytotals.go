@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"hash/maphash"
 	"slices"
 	"sort"
@@ -16,8 +15,9 @@ type pendingTotals struct {
 	objects      []objectTotals
 	firstOrdinal int // of the entity's objects
 	// members has those of the sets, and those of the sets' lists by listedMember.
-	members   smallMap[setMember, pendingMember]
+	members   flatMap[pendingMember]
 	spareSums []*table.FloatSum
+	hasSums   bool // some bucket may have floats
 }
 
 type objectTotals struct {
@@ -48,6 +48,8 @@ type setMember struct {
 	member uint64
 }
 
+func (m setMember) flat() flatKey { return flatKey{m.member, uint16(m.set.number)} }
+
 type pendingMember struct {
 	seen       sighting // by the stored set and the pending inputs together
 	storedLast int64    // when the stored set last saw it, or notStored
@@ -63,11 +65,15 @@ var cellsSeed = maphash.MakeSeed()
 func (t *pendingTotals) reset(e *entity) {
 	for i := range t.objects {
 		o := &t.objects[i]
-		for _, b := range o.buckets {
-			t.recycle(b.floats)
+		for j := 0; t.hasSums && j < len(o.buckets); j++ {
+			t.recycle(o.buckets[j].floats)
 		}
-		*o = objectTotals{buckets: o.buckets[:0], items: emptied(o.items), groups: emptied(o.groups)}
+		o.buckets, o.items, o.gained, o.keptOutAt, o.omittedAt = o.buckets[:0], o.items[:0], 0, 0, 0
+		if len(o.groups) > 0 {
+			o.groups = emptied(o.groups)
+		}
 	}
+	t.hasSums = false
 	t.objects = slices.Grow(t.objects[:0], len(e.objects))[:len(e.objects)]
 	if len(e.objects) > 0 {
 		t.firstOrdinal = e.objects[0].ordinal
@@ -137,7 +143,7 @@ func (t *pendingTotals) foldInto(totals *objectTotals, in input, time, sign int6
 	switch {
 	case o.fold == table.FoldFloat:
 		if b.floats == nil {
-			b.floats = t.newSum()
+			b.floats, t.hasSums = t.newSum(), true
 		}
 		b.floats.Add(in.value, sign)
 	case sign > 0:
@@ -153,13 +159,28 @@ func (t *objectTotals) bucketOf(o *object, time int64) int {
 	start := o.floor(time)
 	i := t.firstBucketFrom(start)
 	if i == len(t.buckets) || t.buckets[i].start != start {
-		t.buckets = slices.Insert(t.buckets, i, pendingBucket{start: start, total: o.fold.Identity()})
+		t.buckets = insertAt(t.buckets, i, pendingBucket{start: start, total: o.fold.Identity()})
 	}
 	return i
 }
 
 func (t *objectTotals) firstBucketFrom(time int64) int {
-	return sort.Search(len(t.buckets), func(i int) bool { return t.buckets[i].start >= time })
+	switch n := len(t.buckets); {
+	case n == 0 || t.buckets[0].start >= time: // as for most windows
+		return 0
+	case t.buckets[n-1].start == time: // as for most updates
+		return n - 1
+	default:
+		return sort.Search(n, func(i int) bool { return t.buckets[i].start >= time })
+	}
+}
+
+// insertAt is slices.Insert, but cheap at the end.
+func insertAt[T any](s []T, i int, value T) []T {
+	if i == len(s) {
+		return append(s, value)
+	}
+	return slices.Insert(s, i, value)
 }
 
 // changeCount drops a bucket whose count comes to zero, and then returns its floats.
@@ -188,7 +209,7 @@ func removeAt[T any](s []T, i int) []T {
 // addMember works out what store.addMember would do.
 func (r *overlayRead) addMember(key setMember, time int64) bool {
 	totals, at := r.totals.of(key.set), time-time%key.set.unit
-	m, pending := r.totals.members.get(key)
+	m, pending := r.totals.members.get(key.flat())
 	if pending {
 		totals.countMember(key.set, m, -1)
 		m.seen = r.joinRuns(key.set, m.seen, sighting{at, at})
@@ -206,7 +227,7 @@ func (r *overlayRead) addMember(key setMember, time int64) bool {
 	}
 	m.inputs++
 	totals.countMember(key.set, m, 1)
-	r.totals.members.set(key, m)
+	r.totals.members.set(key.flat(), m)
 	return true
 }
 
@@ -221,7 +242,7 @@ func (r *overlayRead) reviewMembers(inputs []input) {
 
 // reviewMember looks a pending member up in the stored set again, which has taken so many of its pending inputs.
 func (r *overlayRead) reviewMember(key setMember, applied int) {
-	m, pending := r.totals.members.get(key)
+	m, pending := r.totals.members.get(key.flat())
 	if !pending {
 		return
 	}
@@ -229,13 +250,13 @@ func (r *overlayRead) reviewMember(key setMember, applied int) {
 	totals.countMember(key.set, m, -1)
 	m.inputs -= applied
 	if m.inputs == 0 {
-		r.totals.members.remove(key)
+		r.totals.members.remove(key.flat())
 		return
 	}
 	stored := r.storedSet(key.set)
 	r.lookUp(&m, &stored, key.member)
 	totals.countMember(key.set, m, 1)
-	r.totals.members.set(key, m)
+	r.totals.members.set(key.flat(), m)
 }
 
 func (r *overlayRead) storedSet(set *object) (stored view) {
@@ -298,15 +319,15 @@ func (r *overlayRead) addItem(o *object, item pendingItem) {
 	t, totals := &r.totals, r.totals.of(o)
 	if o.isList() {
 		key := r.listedMember(o, item)
-		if listed, found := t.members.get(key); found && listed.seen.last > item.time {
+		if listed, found := t.members.get(key.flat()); found && listed.seen.last > item.time {
 			return
 		} else if found {
 			r.removeItem(o, pendingItem{listed.seen.last, item.cells, listed.update})
 		}
-		t.members.set(key, pendingMember{seen: sighting{last: item.time}, update: item.update})
+		t.members.set(key.flat(), pendingMember{seen: sighting{last: item.time}, update: item.update})
 	}
 	i, _ := totals.findItem(item)
-	totals.items = slices.Insert(totals.items, i, item)
+	totals.items = insertAt(totals.items, i, item)
 }
 
 func (r *overlayRead) listedMember(list *object, item pendingItem) setMember {
@@ -322,14 +343,23 @@ func (r *overlayRead) removeItem(o *object, item pendingItem) {
 	}
 	totals.items = removeAt(totals.items, i)
 	if o.isList() {
-		r.totals.members.remove(r.listedMember(o, item))
+		r.totals.members.remove(r.listedMember(o, item).flat())
 	}
 }
 
 func (t *objectTotals) findItem(item pendingItem) (int, bool) {
-	return slices.BinarySearchFunc(t.items, item, func(a, b pendingItem) int {
-		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.update, b.update))
-	})
+	isAtOrAfter := func(i int) bool {
+		held := &t.items[i]
+		return held.time > item.time || held.time == item.time && held.update >= item.update
+	}
+	n, i := len(t.items), 0
+	switch {
+	case n == 0 || !isAtOrAfter(n-1): // as for most that are added
+		return n, false
+	case !isAtOrAfter(0):
+		i = sort.Search(n, isAtOrAfter)
+	}
+	return i, t.items[i].time == item.time && t.items[i].update == item.update
 }
 
 // pendingBuckets returns those of a view's object from the start of its window on.
@@ -369,7 +399,7 @@ func (v *view) pendingSighting(member uint64) (_ sighting, found bool) {
 	if v.pending == nil {
 		return sighting{}, false
 	}
-	m, found := v.pending.members.get(setMember{v.object, member})
+	m, found := v.pending.members.get(setMember{v.object, member}.flat())
 	return m.seen, found
 }
 
@@ -378,7 +408,7 @@ func (v *view) pendingReturn(member uint64) int64 {
 	if v.pending == nil {
 		return 0
 	}
-	m, _ := v.pending.members.get(setMember{v.object, member})
+	m, _ := v.pending.members.get(setMember{v.object, member}.flat())
 	return m.returned
 }
 

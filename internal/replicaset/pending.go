@@ -46,8 +46,8 @@ type pendingList struct {
 	busy map[string]*engine.Overlay
 	// cleared has the memory of those that the last sweep dropped. A bot's would otherwise grow to megabytes twice a second, while checks wait.
 	cleared map[string]*engine.Overlay
-	// busyTags has the bit of each of those entities' tags, which spares most other keys a search of busy.
-	busyTags uint64
+	// These have the bit of each of those entities' tags, which spares most other keys a search.
+	busyTags, clearedTags uint64
 	// busyEpoch is the epoch in which this node led the shard when they were made, or 0 if it didn't.
 	busyEpoch replica.Epoch
 	sweepAt   replica.Instant
@@ -80,7 +80,7 @@ const (
 	// manyEntries is how many entries a shard has under way on a node that is about to refuse writes.
 	manyEntries = 3 * flow.MaxBacklog / 2 / flow.RoundInterval
 	// busyUpdates is the size from which an overlay is worth keeping for its entity's next read.
-	busyUpdates = 8
+	busyUpdates = 16
 	// sweepInterval is how long an overlay is kept, and so how long it may count an update that was rejected.
 	sweepInterval = 500 * time.Millisecond
 )
@@ -167,7 +167,9 @@ func (p *pendingList) unlock() {
 	if p.refusedKeys.Load() != p.hints.refusedKeys {
 		p.refusedKeys.Store(p.hints.refusedKeys)
 	}
-	p.refusalsFlagUntil.Store(int64(p.hints.refusalsFlagUntil()))
+	if until := p.hints.refusalsFlagUntil(); until != p.flagsUntil() {
+		p.refusalsFlagUntil.Store(int64(until))
+	}
 	p.mu.Unlock()
 }
 
@@ -182,7 +184,7 @@ func (p *pendingList) flagsUntil() replica.Instant {
 // newOverlay collects an entity's admitted updates in the order of the log, and then its hints. It goes through the tags of all
 // admitted updates, which takes less time than keeping an index of them would.
 func (p *pendingList) newOverlay(key []byte, hash uint64, withHints bool) *engine.Overlay {
-	o := p.emptyOverlay(key)
+	o := p.emptyOverlay(key, hash)
 	for _, e := range p.entries {
 		for i, tag := range e.tags {
 			if tag != keyTag(hash) {
@@ -204,10 +206,12 @@ func (p *pendingList) newOverlay(key []byte, hash uint64, withHints bool) *engin
 	return o
 }
 
-func (p *pendingList) emptyOverlay(key []byte) *engine.Overlay {
-	if o := p.cleared[string(key)]; o != nil {
-		delete(p.cleared, string(key))
-		return o
+func (p *pendingList) emptyOverlay(key []byte, hash uint64) *engine.Overlay {
+	if p.clearedTags&keyTag(hash).bit() != 0 {
+		if o := p.cleared[string(key)]; o != nil {
+			delete(p.cleared, string(key))
+			return o
+		}
 	}
 	return overlays.Get().(*engine.Overlay)
 }
@@ -267,7 +271,7 @@ func (p *pendingList) dropBusy() {
 		o.Clear()
 	}
 	p.busy, p.cleared = p.cleared, p.busy
-	p.busyTags = 0
+	p.busyTags, p.clearedTags = 0, p.busyTags
 }
 
 // list parses the commands that were added to an entry since the last call, and adds their updates to the busy overlays.

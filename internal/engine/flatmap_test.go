@@ -5,29 +5,30 @@ import (
 	"testing"
 )
 
-func TestASmallMapAgreesWithAMap(t *testing.T) {
-	const keys = 24
+func TestAFlatMapAgreesWithAMap(t *testing.T) {
+	const keys = 100
 	random := rand.New(rand.NewPCG(1, 2))
-	var small smallMap[int, int]
+	keyOf := func(n int) flatKey { return flatKey{uint64(n / 2), uint16(n % 2)} }
+	var flat flatMap[int]
 	plain := map[int]int{}
 	for step := range 20_000 {
-		switch key, choice := random.IntN(keys), random.IntN(100); {
+		switch key, choice := random.IntN(keys), random.IntN(500); {
 		case choice == 0:
-			small.clear()
+			flat.clear()
 			clear(plain)
 		case choice == 1:
-			small.free()
+			flat.free()
 			clear(plain)
-		case choice < 35:
-			small.remove(key)
+		case choice < 175:
+			flat.remove(keyOf(key))
 			delete(plain, key)
 		default:
-			small.set(key, step)
+			flat.set(keyOf(key), step)
 			plain[key] = step
 		}
 		for key := range keys {
 			want, has := plain[key]
-			if got, found := small.get(key); got != want || found != has {
+			if got, found := flat.get(keyOf(key)); got != want || found != has {
 				t.Fatalf("after step %d, key %d gives %d, %v; want %d, %v", step, key, got, found, want, has)
 			}
 		}
