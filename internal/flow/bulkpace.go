@@ -28,7 +28,7 @@ type CheckDelays struct {
 }
 
 // BulkPace finds the share of a core that some bulk work can have without making checks late. Work that begins, or goes on after a
-// rest, starts at the Floor.
+// rest, starts at the Floor. Work that checks join goes on with a whole core, until they are late.
 type BulkPace struct {
 	// Floor is the share that the work gets however late checks are.
 	Floor float64
@@ -43,7 +43,7 @@ type BulkPace struct {
 // Spend takes the cost of a piece that has just ended, and returns when the next may begin.
 func (p *BulkPace) Spend(now Instant, cost time.Duration, checks CheckDelays) (readyAt Instant) {
 	if !checks.HasChecks {
-		*p = BulkPace{Floor: p.Floor}
+		*p = BulkPace{Floor: p.Floor, share: 1, judgedAt: now, late: checks.Late}
 		return now
 	}
 	if since := now - p.judgedAt; since >= paceInterval || p.share == 0 {

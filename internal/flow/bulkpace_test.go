@@ -57,6 +57,17 @@ func TestBulkWorkIsNotPacedWithoutChecks(t *testing.T) {
 	}
 }
 
+func TestBulkWorkThatChecksJoinSlowsDownOnlyIfTheyAreLate(t *testing.T) {
+	for spare, want := range map[float64][2]float64{2: {0.99, 1.01}, 0: {0, 0.1}} {
+		w := newPacedWork(false)
+		w.run(time.Second, 2)
+		w.checks.HasChecks = true
+		if share, _ := w.run(time.Second, spare); share < want[0] || share > want[1] {
+			t.Errorf("checks could spare %v, and the work got %.3f", spare, share)
+		}
+	}
+}
+
 func TestBulkWorkBeginsNearItsFloorAfterARestOrATrickle(t *testing.T) {
 	rested, trickled := newPacedWork(true), newPacedWork(true)
 	if rested.run(5*time.Second, 2); rested.pace.share < 0.9 {

@@ -84,7 +84,7 @@ func (h *Host) beat() {
 			wait, _ := g.copy.Waiting()
 			isBehind := wait == replica.WaitForCatchUp || wait == replica.WaitForPages || g.isStuck() || g.machine.AwaitsFiles()
 			h.caughtUp = h.caughtUp && !isBehind
-			h.ownCaughtUp = h.ownCaughtUp && (!g.isPreferred() || !isBehind && wait == replica.NotWaiting)
+			h.ownCaughtUp = h.ownCaughtUp && (!g.isPreferred() || g.followsClosely())
 		}
 	}
 	h.vacancies = h.countVacancies()
@@ -108,6 +108,12 @@ func (h *Host) beat() {
 	}
 	h.readPath.slowestTrip.Store(int64(slowest))
 	h.readPath.distance.Store(int64(distance))
+}
+
+// followsClosely also holds for a primary that serves.
+func (g *group) followsClosely() bool {
+	wait, _ := g.copy.Waiting()
+	return wait == replica.NotWaiting && !g.isStuck() && !g.machine.AwaitsFiles()
 }
 
 func (h *Host) heartbeatTo(p *peer) *Heartbeat {

@@ -128,7 +128,8 @@ func (h *Host) mayLeadAgain(g *group, id shardmap.NodeID) bool {
 		return false
 	}
 	p := h.peers[i]
-	return p.isReturning && p.last.OwnCaughtUp && p.last.MapVersion >= h.shards.Version && h.alive(p) && h.now.Mono > p.reconnectedBy
+	isReady := p.last.OwnCaughtUp || p.backlogOf(g.id).MayLead
+	return p.isReturning && isReady && p.last.MapVersion >= h.shards.Version && h.alive(p) && h.now.Mono > p.reconnectedBy
 }
 
 func (h *Host) fit() bool { return !h.leaving && h.works() }

@@ -50,15 +50,17 @@ type Backlog struct {
 	Takes time.Duration
 	// IsStopped says that the copy applies nothing, so that fewer writes would not help it.
 	IsStopped bool
+	// MayLead is Heartbeat.OwnCaughtUp for this copy alone. It is set only while that isn't.
+	MayLead bool
 }
 
 func (b *Backlog) append(dst []byte) []byte {
-	return varint.Append(dst, uint64(b.Group), b.Bytes, uint64(b.Takes), varint.Flags(b.IsStopped))
+	return varint.Append(dst, uint64(b.Group), b.Bytes, uint64(b.Takes), varint.Flags(b.IsStopped, b.MayLead))
 }
 
 func readBacklog(r *varint.Reader) Backlog {
 	b := Backlog{Group: replica.ReadGroup(r), Bytes: r.Uvarint(), Takes: time.Duration(r.Uvarint())}
-	r.Flags(&b.IsStopped)
+	r.Flags(&b.IsStopped, &b.MayLead)
 	return b
 }
 
@@ -71,7 +73,8 @@ func (h *Host) backlogsFor(primary shardmap.NodeID) (backlogs []Backlog) {
 			continue
 		}
 		b := Backlog{Group: g.id, Bytes: g.copy.Backlog(), IsStopped: g.isStopped() || g.isStuck() || h.skipsEntries(g)}
-		if b.Takes = g.cost.TimeOf(b.Bytes); b.IsStopped || b.Takes >= leastReportedBacklog {
+		b.MayLead = !h.ownCaughtUp && g.isPreferred() && g.followsClosely()
+		if b.Takes = g.cost.TimeOf(b.Bytes); b.IsStopped || b.MayLead || b.Takes >= leastReportedBacklog {
 			backlogs = append(backlogs, b)
 		}
 	}

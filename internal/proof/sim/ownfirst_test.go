@@ -57,7 +57,7 @@ func TestAReturningNodeLeadsItsOwnShardsWhileOtherCopiesAreBehind(t *testing.T) 
 	for name, c := range map[string]struct {
 		behind shardID
 		want   int
-	}{"another's shard": {0, returnShards - firstOwn}, "its own shard": {firstOwn, 0}} {
+	}{"another's shard": {0, returnShards - firstOwn}, "its own shard": {firstOwn, returnShards - firstOwn - 1}} {
 		t.Run(name, func(t *testing.T) {
 			tellOnce(t, threeNodes.with(withReturnShards), func(s *story) {
 				s.preferThirdForTheLastShards()
@@ -71,6 +71,7 @@ func TestAReturningNodeLeadsItsOwnShardsWhileOtherCopiesAreBehind(t *testing.T) 
 				s.run(3 * time.Second)
 				led, _ := s.countOnThird(func(id shardID) bool { return s.n3.view(id).Leads })
 				s.expect(led == c.want, "n3 leads %d shards, want %d", led, c.want)
+				s.expect(!s.n3.view(c.behind).Leads, "n3 leads the shard that is behind")
 				s.network.filter = s.filter
 			})
 		})
