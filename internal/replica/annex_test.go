@@ -73,3 +73,24 @@ func TestARelayReplacesNoLaterEntry(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyMayStandOnceItsLogHasPassedItsAnnex(t *testing.T) {
+	c, _ := newVoterWithAnnex()
+	c.Install(Base{Position: Position{1, 22}, Membership: c.Membership()}, func(bool) {})
+	if c.Flush(); !c.mayStand() {
+		t.Error("the copy may not stand")
+	}
+}
+
+// Otherwise the copy could trim its log past the last entry after which it may begin an annex.
+func TestATailExchangeCommitsWhole(t *testing.T) {
+	c, _ := newVoter()
+	c.save(Entry{Position: Position{1, 6}})
+	c.stored = 6
+	c.AskQuorum()
+	c.Flush()
+	c.Step(&Message{Kind: LevelReply, From: 2, Epoch: 1, Trust: Trusted, Nonce: c.quorum.nonce + 1, Prev: c.log.end(), End: c.log.end()})
+	if c.commit != 6 || c.wholeCommit != 6 {
+		t.Errorf("the commit is %d, and whole up to %d", c.commit, c.wholeCommit)
+	}
+}

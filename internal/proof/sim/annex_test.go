@@ -139,6 +139,22 @@ func TestWritesGoOnAfterARestartDuringALoad(t *testing.T) {
 	})
 }
 
+func TestAnAnnexOutlastsTheTrimOfItsFirstRecord(t *testing.T) {
+	tell(t, shortTail.with(func(s *shape) { s.checkpointAge = time.Second }), func(s *story) {
+		s.beginEndlessLoad()
+		s.n1.kill()
+		s.until("an annex", func() bool { return s.hasAnnex(s.n3) })
+		log := s.n3.process.store.Log()
+		begunBy := log.End()
+		log.Rotate() // the annex's entries are yet to come
+		s.save()
+		s.until("a trim", func() bool { return log.Start() >= begunBy })
+		end := s.state(s.n3).AnnexEnd
+		s.restart(s.n3)
+		s.expect(s.state(s.n3).AnnexEnd == end, "n3's annex ended at %v, and now at %v", end, s.state(s.n3).AnnexEnd)
+	})
+}
+
 func TestAStandInCountsWhatIsOnlyInAnAnnex(t *testing.T) {
 	tell(t, shortTail, func(s *story) {
 		s.beginEndlessLoad()
@@ -156,14 +172,14 @@ func TestAnAnnexLeavesRoomOnTheDisk(t *testing.T) {
 		release := s.beginEndlessLoad()
 		s.saveWithAnnex()
 		s.oracle.refusesForLong = true
-		s.n3.disk.SetFree(2 << 20)
+		s.n3.disk.SetFree(8 << 20)
 		s.probes.bulky = 0.15
 		s.probes.start(5 * time.Millisecond)
-		s.until("more log than n3 has room for", func() bool { return s.n2.process.store.End() > 3<<20 })
+		s.run(15 * time.Second)
 		s.probes.gap, s.probes.bulky = 0, 0
 		s.run(2 * time.Second)
 		s.expect(s.state(s.n2).Commit < s.state(s.n2).End.Index, "the annex has taken it all")
-		s.expect(!s.n3.process.store.Space().Full, "the annex has filled n3's disk")
+		s.expect(s.n3.process.store.Space().Free > 2<<20, "the annex has left n3 %d bytes", s.n3.process.store.Space().Free)
 		release()
 		s.save()
 	})
