@@ -48,6 +48,33 @@ Building it costs about seven searches. With a threshold of three, an entry of f
   Debts are now logged in pieces by the shard's weight, and not while its successors lag.
 - **A task's time as it is.** One stall would make a shard look costly. No task counts as more than eight times the estimate, and a shard weighs more only from four times the usual cost.
 
+## Other large objects under a bot
+
+The engine alone took entries of 240 updates for one card, as from a bot with 20,000 a second, and then one of 10,000. These are single runs on a shared Xeon (family 6, model 207).
+
+| The card has | µs an update | 10,000 in one entry |
+| --- | --- | --- |
+| a set of 2 million members, or of one million with `first_seen` | 0.9 | 7 to 9 ms |
+| a set with `list: 100`, of 16 or of 1,000 bytes a member | 2.0; 4.5 | 19; 49 ms |
+| a sequence of 10,000 items, in order or up to 0.4 s late | 0.8; 1.2 | 8; 13 ms |
+| four sets that each take a list of 127 new elements | 228 | 2.4 s, but only 4,000 such updates fit in a request |
+| a counter of 10,000 groups | 6.9 | 17 ms |
+| 64 of those | 729 | 1.3 s |
+
+Three real nodes then had one crowded core each, 24 shards, 2,000 other checks a second with a timeout of 100 ms, and that bot for 40 s. Then its primary was killed.
+
+| The card has | of the bot's events, saved | of 80,000 other checks, failed; flagged | a neighbour's write succeeded after |
+| --- | --- | --- | --- |
+| four sets that take lists of 120 | 43,860 | 3; 27 | 0.2 s |
+| 30 sets with `list: 100` | 243,460 | 0; 676 | 0.15 s |
+| eight sequences of 10,000 | 759,300 | 64; 392 | under 0.1 s |
+
+In an earlier run of the last row, 1,177 checks failed, and the load sent only 74,000. The machine was overloaded, and we didn't trace it. No run lasted for minutes, and none judged its answers.
+
 ## What is left
 
-A client's batch for one shard is still applied whole. At 2 µs for each large counter, the largest batch for an entity with 64 of them takes over a second (calculated).
+**A client's batch for one shard is still applied whole.** On those nodes, one request of 10,000 events for the card with 64 counters kept its shard's other writes waiting for 0.7 to 1.3 s, in three tries.
+Other shards' writes, and plain reads of other entities, took up to 49 ms. In one try the primary's node handed its shards over, and had them back within seconds.
+
+Nothing was changed. A client keeps a call's updates for one entity in one command, and the log's order makes the neighbours wait for it.
+A bulk applier would spare the other shards, but it gives way to checks, so on a busy node the entry could pass the 3.5 s after which its primary resigns.
