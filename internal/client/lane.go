@@ -48,7 +48,8 @@ func (l *lane) push(w *write, number uint64) {
 	if len(call.events) > 0 {
 		left = min(left, api.MaxLateness-call.Wall.Sub(call.events[0].Time))
 	}
-	heap.Push(&l.posts, post{w, w.isOfPendingEvent(), call.Began + left, number})
+	l.posts = append(l.posts, post{w, w.isOfPendingEvent(), call.Began + left, number})
+	heap.Fix(&l.posts, len(l.posts)-1) // heap.Push would allocate
 }
 
 func (l *lane) pop() { heap.Pop(&l.posts) }

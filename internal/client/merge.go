@@ -25,7 +25,8 @@ func (c *Client) sendMerged() {
 	flight := c.outboxes.flight
 	slices.SortStableFunc(flight, func(a, b *write) int { return cmp.Compare(a.shard, b.shard) })
 	for rest := flight; len(rest) > 0; {
-		var builder codec.Builder
+		builder := &c.outboxes.builder
+		builder.ResetLive(c.view.Codec)
 		first, count := rest[0], 0
 		n := c.nodeFor(int(first.shard)) // which may have taken over since the update was posted
 		for _, w := range rest[:min(len(rest), maxParts)] {
@@ -37,7 +38,11 @@ func (c *Client) sendMerged() {
 			count++
 		}
 		builder.SetSalt(c.newSalt())
-		merged := &write{command: builder.AppendTo(nil), parts: slices.Clone(rest[:count]), fromCheck: true}
+		merged := c.gatherer.newWrite() // a bot's garbage would have the collector slow the client's other callers
+		merged.command, merged.parts, merged.fromCheck, merged.gathered = builder.AppendTo(merged.command), slices.Clone(rest[:count]), true, true
+		if len(merged.command) > maxSpareBytes {
+			*builder = codec.Builder{}
+		}
 		merged.eventWindow, merged.ackWithin = first.eventWindow, first.ackWithin
 		merged.init(int(first.shard), 0)
 		merged.transmit(c, n)
@@ -79,6 +84,9 @@ func (w *write) serveParts(c *Client, reply *wire.Reply, from *node) {
 		}
 		part.served(c, &own, from)
 	})
+	if w.wentStraight() {
+		c.gatherer.recycle(w)
+	}
 }
 
 func (w *write) failParts(c *Client, reason *api.Error) {

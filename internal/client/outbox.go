@@ -7,6 +7,7 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // outbox holds the updates of checks' events that go to one node without their queries: the client has held the check back, the node has
@@ -33,8 +34,9 @@ type outboxes struct {
 	// nodes are those whose outboxes have lanes.
 	nodes []*node
 	// turn is the update that a flight is routing, and flight lists those that it is about to merge.
-	turn   *write
-	flight []*write
+	turn    *write
+	flight  []*write
+	builder codec.Builder
 	// flightBytes is the size of the updates that the present flight has taken.
 	flightBytes int
 	// posts counts the updates that have entered a lane.

@@ -310,3 +310,13 @@ func TestAMergedWriteGoesToTheNodeWhoseWindowCountsIt(t *testing.T) {
 		t.Errorf("of %d writes, the first went to node %d", len(sent), sent[0].conn.Node)
 	}
 }
+
+// A bot's garbage would have the collector slow the client's other callers.
+func TestMergedWritesAreUsedAgain(t *testing.T) {
+	l := newLimited(t, wire.Cuts{0, wire.CutOf(1)})
+	l.botPays(flow.MaxBacklog)
+	spare := slices.Clone(l.client.gatherer.spare)
+	if l.botPays(time.Second); len(spare) == 0 || l.commands < 20 || len(l.client.gatherer.spare) > 2 || !slices.Contains(l.client.gatherer.spare, spare[0]) {
+		t.Errorf("after %d commands, the client has %d spare writes, and had %d after the first", l.commands, len(l.client.gatherer.spare), len(spare))
+	}
+}
