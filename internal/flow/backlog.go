@@ -50,6 +50,8 @@ type backlog struct {
 	liveUntil Instant
 	// saturatedUntil is DecayTime after the node was last found saturated. Until then, what was answered is all that could be.
 	saturatedUntil Instant
+	// movedAt is when a write was last answered, or the first came. stalledUntil is shortly after a long time without that.
+	movedAt, stalledUntil Instant
 }
 
 // noteLag takes the node for saturated if applying is far behind, unless a stall explains that. A stall leaves a small backlog of live
@@ -65,13 +67,26 @@ func (b *backlog) noteLag(now Instant, lag time.Duration) {
 }
 
 // limit is what the node can answer in MaxBacklog, at its recent speed.
-func (b *backlog) limit(now Instant) int {
-	least := minBacklogBytes
+func (b *backlog) limit(now Instant) int { return b.limitFor(now, MaxBacklog) }
+
+func (b *backlog) limitFor(now Instant, unlessSaturated time.Duration) int {
+	least, span := minBacklogBytes, unlessSaturated
 	if now < b.saturatedUntil {
-		least = largeWriteBytes
+		least, span = largeWriteBytes, MaxBacklog
 	}
-	possible := b.answered.value(now) * float64(MaxBacklog) / float64(DecayTime)
+	possible := b.answered.value(now) * float64(span) / float64(DecayTime)
 	return min(max(int(possible), least), maxBacklogBytes)
+}
+
+// liveLimit lets live writes ride out a stall of the disks, which the node soon works off. A refusal would flag answers for seconds.
+func (b *backlog) liveLimit(now Instant) int {
+	if b.total() > 0 && now-b.movedAt > MaxBacklog/2 {
+		b.stalledUntil = now + MaxBacklog*2
+	}
+	if now < b.stalledUntil {
+		return b.limitFor(now, stalledBacklog)
+	}
+	return b.limit(now)
 }
 
 // takesLive lets a shard hold only as much as is still free, so that a stuck one leaves room for the others. But
@@ -81,8 +96,9 @@ func (b *backlog) limit(now Instant) int {
 // all the same, and that slows its entity's checks just when the node is short of time. Those that
 // come apart from their queries have a limit of their own, so that a flood's backlog drains beside new calls.
 func (b *backlog) takesLive(now Instant, shard shardmap.ShardID, from *Sender, size load) bool {
-	rivals, limit := b.live-b.apart, b.limit(now)
+	rivals, limit := b.live-b.apart, b.liveLimit(now)
 	if size.apart > 0 {
+		limit = b.limit(now)
 		return min(b.byShard[shard], b.apart) < limit-b.apart
 	}
 	if size.counted > 0 {
@@ -114,6 +130,9 @@ func (b *backlog) takesImport(now Instant, unapplied int) bool {
 }
 
 func (b *backlog) add(now Instant, shard shardmap.ShardID, size load) {
+	if b.total() == 0 {
+		b.movedAt = now
+	}
 	b.load.add(size)
 	b.byShard[shard] += size.live
 	if size.live > 0 {
@@ -135,5 +154,6 @@ func (b *backlog) hold(from *Sender, bytes int) {
 func (b *backlog) finish(now Instant, shard shardmap.ShardID, size load) {
 	b.load.add(load{-size.live, -size.oversize, -size.counted, -size.apart, -size.imported})
 	b.byShard[shard] -= size.live
+	b.movedAt = now
 	b.answered.add(now, float64(size.total()))
 }

@@ -70,6 +70,8 @@ const (
 	DecayTime = time.Second
 	// MaxBacklog is how much work a node takes, measured by what it has lately answered.
 	MaxBacklog = 100 * time.Millisecond
+	// stalledBacklog takes its place while nothing commits, and applying keeps up.
+	stalledBacklog = 5 * MaxBacklog
 	// A node with CPU to spare doesn't know its speed, and takes at least minBacklogBytes. None takes more than
 	// maxBacklogBytes.
 	minBacklogBytes, maxBacklogBytes = 2 << 20, 16 << 20

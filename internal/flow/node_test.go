@@ -135,6 +135,29 @@ func TestAnUrgentRoundTakesItsShardsWholeAndNoOthers(t *testing.T) {
 	}
 }
 
+// The node answers 20 MB a second, so the usual limit is a tenth of a second's writes.
+func TestAStallOfCommitsRefusesNoWriteUnlessItLasts(t *testing.T) {
+	const shards, bytesPerMs = 32, 20_000
+	g, now := NewGatherer[int](shards, unwatched{}), start
+	offer := func(d time.Duration, commits bool) (refused int) {
+		for end := now + d; now < end; now += ms {
+			if !g.Admit(now, live(shardmap.ShardID(now/ms%shards), bytesPerMs)) {
+				refused++
+			}
+			if commits && now/ms%30 == 0 {
+				finishAll(g, now)
+			}
+		}
+		return refused
+	}
+	if refused := offer(3*time.Second, true) + offer(300*ms, false) + offer(time.Second, true); refused > 0 {
+		t.Errorf("%d writes were refused around a stall of 300 ms", refused)
+	}
+	if offer(2*time.Second, false); g.InFlight() > 500*bytesPerMs {
+		t.Errorf("in a long stall it took %d bytes", g.InFlight())
+	}
+}
+
 func TestANodeTakesWhatItCanAnswerSoon(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
