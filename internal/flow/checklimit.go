@@ -154,8 +154,15 @@ type CheckLimit struct {
 	// queuedFor is the part of a period for which reads have been slow, and longestWait the highest mean wait meanwhile.
 	queuedFor   float64
 	longestWait time.Duration
+	// A queue last stood at stoodAt. hasDrained says that it has been gone since.
+	stoodAt, waryUntil Instant
+	hasDrained         bool
 	// busySince is when the loops last had time to spare.
 	busySince Instant
+
+	// calmCapacity is the rate of reads that would have filled the loops at calmAt, which is when they last had no queue and no limit.
+	calmCapacity float64
+	calmAt       Instant
 
 	// allowed is the rate of reads that the node asks for, or zero for any. limitsHot says that hot checks get only spare time.
 	allowed   float64
@@ -234,8 +241,9 @@ func (l *CheckLimit) measure(i *interval, worked Worked) {
 	l.wait += weight * (float64(i.wait) - l.wait)
 	l.narrow += weight * (float64(worked.NarrowAnswers-l.worked.NarrowAnswers)/float64(r.count) - l.narrow)
 	l.answering += weight * (shareOf(worked.Answering-l.worked.Answering) - l.answering)
-	if r.refused == 0 || l.served == 0 { // refused reads cost less, and would flatter the node's speed
-		l.served += weight * (float64(r.count)/i.length.Seconds() - l.served)
+	// Refused reads cost less, and would flatter the node's speed. They can still show that it has fallen.
+	if rate := float64(r.count) / i.length.Seconds(); r.refused == 0 || l.served == 0 || rate < l.served {
+		l.served += weight * (rate - l.served)
 	}
 }
 
@@ -266,16 +274,39 @@ func (l *CheckLimit) queueStands(i *interval) (stands bool) {
 func (l *CheckLimit) limitAll(i *interval, stands bool) {
 	// A node that shares its core may delay all reads, however few they are.
 	queued := i.isSlow() && (l.busy > busyShare || l.reads.refused > 0)
+	if l.allowed == 0 && !i.isSlow() {
+		l.calmCapacity, l.calmAt = l.rateAt(1), i.end
+	}
+	// A surge's first moments are spent on its backlog. A limit by what was answered then would take a second to grow to the capacity.
+	capacity, isWary := l.served, l.isWary(i, stands)
+	if i.end-l.calmAt < MaxHold+2*i.patience && !isWary {
+		capacity = min(max(capacity, l.calmCapacity), 2*capacity)
+	}
 	switch {
 	case stands && (i.hot < goodShare || !l.hotPrevails()):
-		l.allowed, l.cutAt = limitBackoff*l.served, i.end
+		l.allowed, l.cutAt = limitBackoff*capacity, i.end
 	case l.allowed == 0 || i.end-l.cutAt > limitMemory:
 		l.allowed = 0
 	case queued:
-		l.allowed += i.weight(limitMemory) * (limitBackoff*l.served - l.allowed)
+		l.allowed += i.weight(limitMemory) * (limitBackoff*capacity - l.allowed)
 	default:
-		l.allowed = max(l.allowed*(1+float64(i.length)/float64(DecayTime)), l.rateAt(busyShare))
+		if l.allowed *= 1 + float64(i.length)/float64(DecayTime); !isWary {
+			l.allowed = max(l.allowed, l.rateAt(busyShare))
+		}
 	}
+}
+
+// isWary reports whether a queue has lately stood again soon after it was gone. The loops' idle time is then no proof of room: on a shared core,
+// it is the time that other nodes take.
+func (l *CheckLimit) isWary(i *interval, stands bool) bool {
+	if stands {
+		if l.hasDrained && i.end-l.stoodAt < 2*DecayTime {
+			l.waryUntil = i.end + waryFor
+		}
+		l.stoodAt = i.end
+	}
+	l.hasDrained = !stands && (l.hasDrained || !i.isSlow())
+	return i.end < l.waryUntil
 }
 
 // rateAt estimates the rate of reads at which the loops would work for a share of their time.

@@ -100,6 +100,35 @@ func TestALimitCutsOnlyTheExcessAndEndsWithIt(t *testing.T) {
 	}
 }
 
+// At first, the surge's packets and events take half of the node's time.
+func TestASurgesSlowStartDoesNotSetItsLimit(t *testing.T) {
+	m := newQueueModel(50 * ms)
+	for range 100 {
+		m.run(ms/2, true, 1.5)
+		m.otherWork += ms / 2
+		m.run(ms/2, false, 1.5)
+	}
+	m.run(100*ms, false, 1.5)
+	if got := m.run(250*ms, false, 1.5); got.answered[0] < modelCapacity/4*85/100 {
+		t.Errorf("in a quarter of a second, %+v", got)
+	}
+}
+
+func TestANodeThatIsSlowerThanItSeemedSoonCutsEnough(t *testing.T) {
+	m := newQueueModel(10 * ms)
+	late := 0
+	for i := range 500 {
+		m.run(3*ms/2, true, 0.6)
+		m.otherWork += 3 * ms / 2
+		if got := m.run(ms/2, false, 0.6); i >= 400 {
+			late += got.late[0]
+		}
+	}
+	if late > 0 {
+		t.Errorf("at a quarter of its speed, %d reads were still late after 800 ms", late)
+	}
+}
+
 func TestAStallThatReadsCanOutwaitCutsNothing(t *testing.T) {
 	for timeout, stall := range map[time.Duration]time.Duration{10 * ms: 8 * ms, 2 * time.Second: time.Second} {
 		m := newQueueModel(timeout)

@@ -114,6 +114,8 @@ const (
 	limitMemory, fewestLimitReads = 50 * time.Millisecond, 16
 	// While reads queue it allows limitBackoff times what is answered.
 	limitBackoff = 0.9
+	// A node whose limit has twice been too high doesn't raise it by its idle time for waryFor.
+	waryFor = 5 * time.Second
 	// Loops that work for over busyShare of their time have none to spare: a short stall then fails checks.
 	busyShare = 0.75
 	// The hot ranks may be the cause of a queue if they send goodShare of the reads. Each rank may take leastRankShare of the node's time.
