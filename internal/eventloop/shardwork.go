@@ -33,11 +33,12 @@ func (w *WorkMeter) read(m *metrics, loops *loopGroup, visit func(shardmap.Shard
 // HasBot is as in requests.Server.
 func (n *Node) HasBot() bool { return n.server.HasBot(now().Mono) }
 
-// MeasureWork returns a report that has only how busy the node has been since the meter's last use, and the rates of the shards that it leads.
+// MeasureWork returns a report that has only how busy the node has been since the meter's last use, and the reads of the shards that it leads.
+// It leaves their updates out, of which an import can give one shard many for a moment.
 func (n *Node) MeasureWork(meter *WorkMeter) (r admin.Report) {
 	r.Busy = meter.read(n.metrics, &n.loops, func(id shardmap.ShardID, rates shardRates) {
 		if n.Leads(id) {
-			r.Copies = append(r.Copies, admin.CopyReport{Shard: id, Serving: true, ReadsPerSecond: rates.reads, UpdatesPerSecond: rates.updates})
+			r.Copies = append(r.Copies, admin.CopyReport{Shard: id, Serving: true, ReadsPerSecond: rates.reads})
 		}
 	})
 	return r
