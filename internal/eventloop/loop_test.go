@@ -12,6 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/requests"
+	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
@@ -184,5 +185,29 @@ func TestOnlyAnIdleLoopOfABusyNodeLetsPacketsGather(t *testing.T) {
 	}
 	if n.inbox.addSynced(1); l.waitsForMore(soon) {
 		t.Error("a loop waits although the host needs a step")
+	}
+}
+
+// peerFunc is a peerSource that has one frame's work.
+type peerFunc func()
+
+func (f peerFunc) receive()       { f() }
+func (peerFunc) leavesLoop() bool { return true }
+
+func TestAnotherLoopCanAnswerTheChecksOfOneThatStallsOverItsPeers(t *testing.T) {
+	stalled := newIdleLoop()
+	other := newLoop(stalled.node, 1)
+	stalled.node.tickAt.Store(int64(flow.Never))
+	stalled.node.loops.limit.Store(2)
+	stalled.node.pageReads = disk.NewReadQueue(-1, nil)
+	var served []*slowAsker
+	stalled.askers = []asker{&slowAsker{&served}}
+	stalled.peers = []peerSource{peerFunc(func() {
+		if other.answerChecks(now().Mono); len(served) != 1 {
+			t.Error("the checks wait for the loop that has found them")
+		}
+	})}
+	if stalled.turn(); len(served) != 1 {
+		t.Errorf("the checks had %d turns", len(served))
 	}
 }

@@ -7,7 +7,7 @@ type Datagrams interface {
 	// Queue copies a datagram for the next Flush. Any goroutine may call either.
 	Queue(to netip.AddrPort, packet []byte)
 	// Flush sends what is queued, and drops what the socket has no room for. If another goroutine is flushing, it leaves the
-	// datagrams to that one, and doesn't wait for its system call.
+	// datagrams to that one, and doesn't wait for its system call. If that one has stalled, they overtake its datagrams.
 	Flush()
 	// Receive returns some of the datagrams that have come, and whether more may wait. They are views of the buffer.
 	// One goroutine at a time may call it.

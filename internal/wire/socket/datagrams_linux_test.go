@@ -92,3 +92,23 @@ func TestSendingAndReceivingAllocateNothing(t *testing.T) {
 		t.Errorf("%v allocations for each of %d datagrams", allocations, received)
 	}
 }
+
+func TestDatagramsWaitForAnEarlierFlushUnlessThatHasStalled(t *testing.T) {
+	udp, stream, addr := listenOnLoopback(t)
+	defer stream.Close()
+	s := udp.(*udpSocket)
+	s.sending = new(packetQueue)
+	s.calledAt.Store(int64(time.Since(clockOrigin) + time.Hour))
+	s.Queue(addr, []byte("first"))
+	if s.Flush(); s.queued == nil {
+		t.Fatal("a datagram has overtaken those of a flush that is making progress")
+	}
+	s.calledAt.Store(int64(time.Since(clockOrigin) - stalledAfter))
+	s.Queue(addr, []byte("second"))
+	stream.raw.mu.RLock() // as the stalled flush has it
+	s.Flush()
+	stream.raw.mu.RUnlock()
+	if got, _ := receiveAll(t, s, stream, new(PacketBuffer), 2); string(got[0]) != "first" || s.sending != nil {
+		t.Errorf("got %q; a flush is still under way: %t", got, s.sending != nil)
+	}
+}

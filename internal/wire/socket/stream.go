@@ -90,7 +90,7 @@ type rawStream struct {
 	// hungUp says that the end of the stream waits behind its bytes, so a short read hasn't emptied the socket.
 	hungUp atomic.Bool
 
-	mu     sync.Mutex
+	mu     sync.RWMutex
 	closed bool
 	// unsent is what the socket had no room for. While there is any, a goroutine waits for room.
 	unsent      []byte
