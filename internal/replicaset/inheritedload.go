@@ -32,9 +32,10 @@ type inheritedLoad struct {
 	isBusy     bool
 }
 
-// SetCPUTime takes the CPU time that the process has used so far, divided by its cores.
-func (h *Host) SetCPUTime(cpuTime time.Duration) {
+// SampleCPUTime calls read, at most once in a heartbeat, for the CPU time that the process has used so far, divided by its cores.
+func (h *Host) SampleCPUTime(read func() time.Duration) {
 	if l := &h.inherited; h.now.Mono-l.measuredAt >= beatInterval {
+		cpuTime := read()
 		l.isBusy = float64(cpuTime-l.cpuTime) > busyCores*float64(h.now.Mono-l.measuredAt)
 		l.measuredAt, l.cpuTime = h.now.Mono, cpuTime
 	}

@@ -139,7 +139,7 @@ func (s *story) useCores(m *machine, share *float64) {
 	report = func() {
 		if p := m.process; *share > 0 {
 			used += time.Duration(*share * float64(every))
-			p.step(func() { p.host.SetCPUTime(used) })
+			p.step(func() { p.host.SampleCPUTime(func() time.Duration { return used }) })
 			s.after(every, report)
 		}
 	}
