@@ -21,8 +21,20 @@ func (h *Host) tailFrameTo(p *peer) *Frame {
 	return p.tails
 }
 
-// sendForward adds a Forward to a peer's frame, with a copy of its bytes.
-func (h *Host) sendForward(p *peer, m tail.Forward) {
+// sendForward sends the passes that no frame would have room for in further Forwards, which have no batches. The primary goes by the
+// reply to the first. If another is lost, its answers' clients ask for them.
+func (h *Host) sendForward(p *peer, m tail.Forward, isFirst bool) {
+	for rest := m.Passes; ; m.After, m.Batches, isFirst = m.Through, nil, false {
+		m.Passes, rest = tail.CutPasses(rest, fullTailFrame-frameHeadBytes-forwardHeadBytes-len(m.Batches))
+		h.addForward(p, m)
+		if p.forwards.add(sentForward{m.Group, m.Through, h.now.Mono, isFirst}); len(rest) == 0 {
+			return
+		}
+	}
+}
+
+// addForward adds one to a peer's frame, with a copy of its bytes.
+func (h *Host) addForward(p *peer, m tail.Forward) {
 	f := h.tailFrameTo(p)
 	size := frameHeadBytes + len(f.tailBytes) + len(f.Tails.Forwards)*forwardHeadBytes + len(f.Tails.Confirms)*confirmBytes
 	if len(f.Tails.Forwards) > 0 && size+forwardHeadBytes+len(m.Batches)+len(m.Passes) > fullTailFrame {

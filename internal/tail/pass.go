@@ -29,12 +29,36 @@ func (p Pass) AppendTo(run []byte) []byte {
 func Passes(run []byte) iter.Seq[Pass] {
 	return func(yield func(Pass) bool) {
 		for r := varint.NewReader(run); r.More(); {
-			nearest, port, ip, packet := r.Uvarint(), r.Uvarint(), r.Take(16), r.Bytes()
-			if r.Failed() || !yield(Pass{shardmap.NodeID(nearest), netip.AddrPortFrom(netip.AddrFrom16([16]byte(ip)).Unmap(), uint16(port)), packet}) {
+			if pass := readPass(&r); r.Failed() || !yield(pass) {
 				return
 			}
 		}
 	}
+}
+
+func readPass(r *varint.Reader) Pass {
+	nearest, port, ip, packet := r.Uvarint(), r.Uvarint(), r.Take(16), r.Bytes()
+	if r.Failed() {
+		return Pass{}
+	}
+	return Pass{shardmap.NodeID(nearest), netip.AddrPortFrom(netip.AddrFrom16([16]byte(ip)).Unmap(), uint16(port)), packet}
+}
+
+// CutPasses splits a run after as many passes as fit into so many bytes, and at least one.
+func CutPasses(run []byte, bytes int) (first, rest []byte) {
+	if len(run) <= bytes {
+		return run, nil
+	}
+	end := 0
+	for r := varint.NewReader(run); r.More(); {
+		readPass(&r)
+		next := len(run) - len(r.Rest())
+		if next > bytes && end > 0 {
+			break
+		}
+		end = next
+	}
+	return run[:end], run[end:]
 }
 
 // Passer turns runs of passes into datagrams. Those for one client share them.

@@ -66,21 +66,25 @@ func TestOnlyABusyNodesBatchesWaitToShareAFrame(t *testing.T) {
 	})
 }
 
-// The node reads all the checks of its pause in one turn.
+// The node reads the checks of its pause in a few turns.
 func TestTheAnswersAfterAPauseFitIntoDatagrams(t *testing.T) {
-	tellOnce(t, manyShardsInZones, func(s *story) {
-		r, largest := s.newReaders(16), 0
-		s.watch(func(f *replicaset.Frame) {
-			if hasPasses(f) {
-				largest = max(largest, len(f.AppendHead(nil)))
-			}
+	for name, shards := range map[string]int{"many shards": 48, "one hot shard": 3} {
+		t.Run(name, func(t *testing.T) {
+			tellOnce(t, nearZones.with(func(s *shape) { s.shards = shards }), func(s *story) {
+				r, largest := s.newReaders(16), 0
+				s.watch(func(f *replicaset.Frame) {
+					if hasPasses(f) {
+						largest = max(largest, len(f.AppendHead(nil)))
+					}
+				})
+				s.n1.process.pause()
+				s.after(2*time.Millisecond, s.n1.process.resume)
+				r.read(200, 5*time.Microsecond)
+				s.expect(largest > 2*datagram.PeerPieceBytes && largest <= 3*datagram.PeerPieceBytes, "the largest frame had %d bytes", largest)
+				s.watch(func(*replicaset.Frame) {})
+			})
 		})
-		s.n1.process.pause()
-		s.after(2*time.Millisecond, s.n1.process.resume)
-		r.read(200, 5*time.Microsecond)
-		s.expect(largest > 2*datagram.PeerPieceBytes && largest <= 3*datagram.PeerPieceBytes, "the largest frame had %d bytes", largest)
-		s.watch(func(*replicaset.Frame) {})
-	})
+	}
 }
 
 func TestAReplyToALaterForwardHasALostOneRepeatedAtOnce(t *testing.T) {
