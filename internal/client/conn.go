@@ -383,9 +383,7 @@ func (c *Client) receiveAnswer(conn *Conn, index uint32, reply *wire.Reply) {
 		c.ping(conn)
 	}
 	if s.mended == conn.mended() && (reply.Status == wire.OK || reply.Status == wire.Overloaded) {
-		took := c.now - max(s.sentAt, conn.connectedAt)
-		n.replyTimes[readOp].Add(took)
-		c.detector.answerTime.Add(took)
+		c.timeAnswer(n, c.now-max(s.sentAt, conn.connectedAt))
 	}
 	if reply.Status == wire.OK && reply.Role == wire.RolePrimary {
 		reply.Primary = n.id

@@ -31,8 +31,8 @@ type repairState struct {
 	earned, creditedMended uint8
 	// overdueAt is when the reply to the last request of each opKind is overdue.
 	overdueAt [2]flow.Instant
-	// confirmedAt is when the node last said that it has every request.
-	confirmedAt flow.Instant
+	// confirmedAt is when the node last said that it has every request, and repairedAt when the last repair left.
+	confirmedAt, repairedAt flow.Instant
 }
 
 // unsentRequests describes the requests that a connection has been given in the present step.
@@ -49,7 +49,7 @@ func (ch *channel) expectReplies() {
 	conn := ch.conn
 	for kind, has := range conn.unsent.has {
 		if has {
-			ch.overdueAt[kind] = ch.client.now + conn.unsent.held[kind] + ch.client.replyTime(conn.node, opKind(kind)).Overdue()
+			ch.overdueAt[kind] = ch.client.now + conn.unsent.held[kind] + ch.client.overdueAfter(conn.node, opKind(kind))
 			ch.repairs, ch.doublings = 0, 0
 			ch.planRepair(min(ch.overdueAt[kind], cmp.Or(ch.repairAt, flow.Never)))
 		}
@@ -64,6 +64,7 @@ func (ch *channel) planRepair(at flow.Instant) {
 
 // replanRepair is called when a channel has brought new bytes.
 func (ch *channel) replanRepair() {
+	ch.creditMends()
 	conn, at := ch.conn, flow.Never
 	ch.repairAt, ch.repairs, ch.doublings, ch.debt = 0, 0, 0, max(ch.debt, 1)-1
 	if conn.owed > 0 {
@@ -79,7 +80,7 @@ func (ch *channel) replanRepair() {
 
 // noteConfirmed takes a datagram without new bytes. If nothing is lost, the node is holding the replies.
 func (ch *channel) noteConfirmed() {
-	if ch.repairs > 0 && !ch.Unconfirmed() {
+	if ch.creditMends(); ch.repairs > 0 && !ch.Unconfirmed() {
 		ch.confirmedAt, ch.repairs = ch.client.now, max(ch.repairs, quickRepairs)
 		ch.planRepairIn(ch.replyTime().Overdue() << (max(ch.doublings, 1) - 1))
 	}
@@ -92,6 +93,33 @@ func (c *Client) replyTime(n *node, kind opKind) *flow.ReplyTime {
 		return common
 	}
 	return own
+}
+
+// lateAnswer is a node's last answer, if that was overdue though nothing was lost. The next requests are likely to meet the same queue.
+// The estimates would learn of it only after each client had sent a repair and a ping with several requests, and doubled the node's packets.
+type lateAnswer struct {
+	took  time.Duration
+	until flow.Instant
+}
+
+// timeAnswer takes one that has needed no repair.
+func (c *Client) timeAnswer(n *node, took time.Duration) {
+	const queueLasts = 8 // times its length, on a node with an eighth of its time to spare
+	if n.lateAnswer = (lateAnswer{}); took > c.replyTime(n, readOp).Overdue() {
+		queued := min(took, flow.MinSilence)
+		n.lateAnswer = lateAnswer{queued, c.now + queueLasts*queued}
+	}
+	n.replyTimes[readOp].Add(took)
+	c.detector.answerTime.Add(took)
+}
+
+// overdueAfter returns the time after which a request or its reply was probably lost.
+func (c *Client) overdueAfter(n *node, kind opKind) time.Duration {
+	estimate := c.replyTime(n, kind)
+	if c.now < n.lateAnswer.until {
+		return max(estimate.Overdue(), n.lateAnswer.took+estimate.Margin())
+	}
+	return estimate.Overdue()
 }
 
 func (ch *channel) replyTime() *flow.ReplyTime {
@@ -121,6 +149,7 @@ func (ch *channel) repairIfDue() {
 		return
 	}
 	ch.repairs++
+	ch.repairedAt = ch.client.now
 	ch.client.stats.Repairs++
 	ch.Repair(ch.client.wallMs(), ch.repairs > 1)
 	if ch.earned > 0 && ch.repairs < quickRepairs {
@@ -131,9 +160,16 @@ func (ch *channel) repairIfDue() {
 	}
 }
 
-func (ch *channel) payForRepair() bool {
-	ch.earned = uint8(min(int(ch.earned)+quickRepairs*int(ch.Mended()-ch.creditedMended), 2*quickRepairs))
+// creditMends follows each datagram from the node. A reply that is overdue itself earns nothing: the node has a queue, in which
+// datagrams seem lost that are only late, and further repairs would lengthen it.
+func (ch *channel) creditMends() {
+	if mends := int(ch.Mended() - ch.creditedMended); mends > 0 && ch.client.now-ch.repairedAt <= ch.replyTime().Overdue() {
+		ch.earned = uint8(min(int(ch.earned)+quickRepairs*mends, 2*quickRepairs))
+	}
 	ch.creditedMended = ch.Mended()
+}
+
+func (ch *channel) payForRepair() bool {
 	switch {
 	case ch.debt < savedRepairs*repairCost && (ch.repairs == 0 || ch.earned == 0):
 		ch.debt += repairCost
@@ -162,7 +198,7 @@ func (ch *channel) planRepairIn(gap time.Duration) {
 
 // repairsFailAfter is how long a read takes to be overdue, and its repair to go unanswered. A later ping would leave no time to ask another copy.
 func (c *Client) repairsFailAfter(n *node) time.Duration {
-	return c.replyTime(n, readOp).Overdue() * 3 / 2
+	return c.overdueAfter(n, readOp) * 3 / 2
 }
 
 // confirmedAt returns when the node last answered a repair by saying that nothing was lost, or zero.

@@ -68,6 +68,7 @@ type liveness struct {
 	measuredAt flow.Instant
 	// replyTimes is indexed by opKind. A write's leaves out the time for which the node may hold its acknowledgement.
 	replyTimes [2]flow.ReplyTime
+	lateAnswer lateAnswer
 	// inquiredAt is when the client last asked a witness about it.
 	inquiredAt flow.Instant
 	report     report

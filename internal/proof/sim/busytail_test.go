@@ -79,7 +79,7 @@ func TestTheAnswersAfterAPauseFitIntoDatagrams(t *testing.T) {
 				})
 				s.n1.process.pause()
 				s.after(2*time.Millisecond, s.n1.process.resume)
-				r.read(200, 5*time.Microsecond)
+				r.read(400, time.Microsecond)
 				s.expect(largest > 2*datagram.PeerPieceBytes && largest <= 3*datagram.PeerPieceBytes, "the largest frame had %d bytes", largest)
 				s.watch(func(*replicaset.Frame) {})
 			})

@@ -106,7 +106,7 @@ func (s *stream) take(r record) (fresh []byte) {
 	case r.flags&flagRepair == 0:
 	case len(fresh) > 0:
 		flags |= flagRepair | flagMended
-	case s.unconfirmed.len > 0 || s.unorderedOut.hasDue():
+	case s.unconfirmed.len > 0 && !s.unorderedOut.willBring(s.written()) || s.unorderedOut.hasDue():
 		flags |= flagRepair
 	}
 	s.flush(flags, flags != 0 || r.flags&flagConfirm != 0)

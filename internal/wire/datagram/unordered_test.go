@@ -61,12 +61,12 @@ func TestAMessageIsInNoOtherDatagramUntilItIsReleased(t *testing.T) {
 
 func TestARepairForALateMessageBringsNoSecondCopy(t *testing.T) {
 	p, node := passingPair()
-	late, _ := node.Seal(nil, frameOf("late"), nil)
+	late, _ := node.Seal(nil, frameOf("late"), frameOf("acknowledgement"))
 	p.caller.Repair(0, false)
 	p.settle().atClient(late.Packet)
 	node.Release(late.Number, nil, true)
-	if p.expectReplies(t, "late"); len(p.toClient) > 0 {
-		t.Errorf("the node sent %d datagrams", len(p.toClient))
+	if p.expectReplies(t, "acknowledgement", "late"); len(p.toClient) > 0 || p.caller.Mended() > 0 {
+		t.Errorf("the node sent %d datagrams, and the repair has mended %d losses", len(p.toClient), p.caller.Mended())
 	}
 }
 
