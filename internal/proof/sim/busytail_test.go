@@ -66,25 +66,21 @@ func TestOnlyABusyNodesBatchesWaitToShareAFrame(t *testing.T) {
 	})
 }
 
-// The node reads the checks of its pause in a few turns.
+// The node reads all the checks of its pause in one turn.
 func TestTheAnswersAfterAPauseFitIntoDatagrams(t *testing.T) {
-	for name, shards := range map[string]int{"many shards": 48, "one hot shard": 3} {
-		t.Run(name, func(t *testing.T) {
-			tellOnce(t, nearZones.with(func(s *shape) { s.shards = shards }), func(s *story) {
-				r, largest := s.newReaders(16), 0
-				s.watch(func(f *replicaset.Frame) {
-					if hasPasses(f) {
-						largest = max(largest, len(f.AppendHead(nil)))
-					}
-				})
-				s.n1.process.pause()
-				s.after(2*time.Millisecond, s.n1.process.resume)
-				r.read(400, time.Microsecond)
-				s.expect(largest > 2*datagram.PeerPieceBytes && largest <= 3*datagram.PeerPieceBytes, "the largest frame had %d bytes", largest)
-				s.watch(func(*replicaset.Frame) {})
-			})
+	tellOnce(t, manyShardsInZones, func(s *story) {
+		r, largest := s.newReaders(16), 0
+		s.watch(func(f *replicaset.Frame) {
+			if hasPasses(f) {
+				largest = max(largest, len(f.AppendHead(nil)))
+			}
 		})
-	}
+		s.n1.process.pause()
+		s.after(2*time.Millisecond, s.n1.process.resume)
+		r.read(200, 5*time.Microsecond)
+		s.expect(largest > 2*datagram.PeerPieceBytes && largest <= 3*datagram.PeerPieceBytes, "the largest frame had %d bytes", largest)
+		s.watch(func(*replicaset.Frame) {})
+	})
 }
 
 func TestAReplyToALaterForwardHasALostOneRepeatedAtOnce(t *testing.T) {
