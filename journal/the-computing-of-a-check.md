@@ -75,3 +75,4 @@ These were only reasoned:
 ## What stands in the way
 
 The work is spread evenly, and is done three times. A third less would need a copy that doesn't apply, or a compiled form of the usual check that repeats the logic of the general one.
+The largest saving left is in [the number of shards](default-shards.md).

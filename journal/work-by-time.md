@@ -57,13 +57,13 @@ The engine alone took entries of 240 updates for one card, as from a bot with 20
 | a set of 2 million members, or of one million with `first_seen` | 0.9 | 7 to 9 ms |
 | a set with `list: 100`, of 16 or of 1,000 bytes a member | 2.0; 4.5 | 19; 49 ms |
 | a sequence of 10,000 items, in order or up to 0.4 s late | 0.8; 1.2 | 8; 13 ms |
-| four sets that each take a list of 127 new elements | 228 | 2.4 s, but only 4,000 such updates fit in a request |
+| four sets that each take a list of 127 new elements | 228 | 2.4 s, though a request of 8,000 is already too large |
 | a counter of 10,000 groups | 6.9 | 17 ms |
 | 64 of those | 729 | 1.3 s |
 
 Three real nodes then had one crowded core each, 24 shards, 2,000 other checks a second with a timeout of 100 ms, and that bot for 40 s. Then its primary was killed.
 
-| The card has | of the bot's events, saved | of 80,000 other checks, failed; flagged | a neighbour's write succeeded after |
+| The card has | of the bot's events, saved | of about 80,000 other checks, failed; flagged | a neighbour's write succeeded after |
 | --- | --- | --- | --- |
 | four sets that take lists of 120 | 43,860 | 3; 27 | 0.2 s |
 | 30 sets with `list: 100` | 243,460 | 0; 676 | 0.15 s |
@@ -74,7 +74,8 @@ In an earlier run of the last row, 1,177 checks failed, and the load sent only 7
 ## What is left
 
 **A client's batch for one shard is still applied whole.** On those nodes, one request of 10,000 events for the card with 64 counters kept its shard's other writes waiting for 0.7 to 1.3 s, in three tries.
-Other shards' writes, and plain reads of other entities, took up to 49 ms. In one try the primary's node handed its shards over, and had them back within seconds.
+Other shards' writes, and plain reads of other entities, took up to 49 ms. One of 4,000 events for the card with four sets of lists kept them waiting for 1.5 s, and others for up to 77 ms.
+In two of these four tries the primary's node handed its shards over, and had them back within seconds.
 
 Nothing was changed. A client keeps a call's updates for one entity in one command, and the log's order makes the neighbours wait for it.
 A bulk applier would spare the other shards, but it gives way to checks, so on a busy node the entry could pass the 3.5 s after which its primary resigns.
