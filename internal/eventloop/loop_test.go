@@ -171,23 +171,6 @@ func TestALongTurnEndsAndLeavesItsAskersToAnyLoopInOrder(t *testing.T) {
 	}
 }
 
-func TestOnlyAnIdleLoopOfABusyNodeLetsPacketsGather(t *testing.T) {
-	l := newIdleLoop()
-	n := l.node
-	n.tickAt.Store(int64(flow.Never))
-	l.polledAt = time.Hour
-	soon := l.polledAt + flow.LeastTurn/2
-	if l.waitsForMore(soon) {
-		t.Error("a node that needs no second loop doesn't answer at once")
-	}
-	if n.loops.invite(l.polledAt); !l.waitsForMore(soon) || l.waitsForMore(l.polledAt+flow.LeastTurn) {
-		t.Error("a busy node doesn't wait for just the least turn")
-	}
-	if n.inbox.addSynced(1); l.waitsForMore(soon) {
-		t.Error("a loop waits although the host needs a step")
-	}
-}
-
 // peerFunc is a peerSource that has one frame's work.
 type peerFunc func()
 

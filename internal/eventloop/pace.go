@@ -43,21 +43,9 @@ func (l *loop) mayNap() bool {
 }
 
 func (l *loop) nap(at flow.Instant) {
-	l.napUntil(at.Truncate(flow.PollInterval) + flow.PollInterval)
-	l.sleep(0)
-}
-
-// napUntil is a sleep that no packet ends.
-func (l *loop) napUntil(until flow.Instant) {
 	sleepers := &l.node.loops.sleepers
 	sleepers.Add(1)
-	napUntil(until)
+	napUntil(at.Truncate(flow.PollInterval) + flow.PollInterval)
+	l.sleep(0)
 	sleepers.Add(-1)
-}
-
-// waitsForMore reports whether a loop that has run out of work should let packets gather before it polls again. Only a node that
-// has lately needed a second loop does that. Any other has CPU to spare, and answers at once (journal/cheaper-turns.md).
-func (l *loop) waitsForMore(at flow.Instant) bool {
-	n := l.node
-	return at < l.polledAt+flow.LeastTurn && n.loops.lingerFor(at) > 0 && !l.hasConnections() && n.nextDue() > at
 }

@@ -2,10 +2,6 @@ package flow
 
 import "time"
 
-// LeastTurn is how long after a poll a busy node's loop looks at the sockets again, if it has nothing else to do. In the poller it would
-// wake for each packet, at that packet's sender's cost too, and take a turn for one query.
-const LeastTurn = 150 * time.Microsecond
-
 // Slice returns how long a loop works on writes, peers and applying before it looks for reads again. answering is
 // how long the turn has just spent on reads. checkEvents is the share of the node's backlog limit that the events of checks fill.
 //
