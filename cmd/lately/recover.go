@@ -21,7 +21,7 @@ const recoveryTimeout = 3 * time.Minute
 
 func newRecoverCommand() *cobra.Command {
 	var only []string
-	var accept, stopServing bool
+	var accept, withoutArchive, stopServing bool
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Bring back shards that have lost their majority for good, accepting a loss",
@@ -30,7 +30,8 @@ the ways to bring them back, each with its command: intact disks, the standby, t
 archive, and last the surviving copies. Nothing changes until you confirm that one.
 It refuses while a node that it would give up answers, or writes to the archive. It
 removes those nodes, which can then join again only on empty directories.
-If the archive has more than a surviving copy, only --accept-loss goes ahead.
+It also refuses if the archive has more than a surviving copy, or can't be read,
+and prints the restore that keeps those events.
 
 A shard that has lost its majority goes on from its best surviving copy. All its
 answers say "complete": false until "lately vouch", and those of earlier windows
@@ -43,7 +44,8 @@ are incomplete where events expired early, or where a retry may count twice.`,
 	conn := addConnectionFlags(cmd)
 	conn.addNodeCertsFlag(cmd)
 	cmd.Flags().StringSliceVar(&only, "shard", nil, "recover only these `SHARDS`: numbers, or \"catalog\"")
-	cmd.Flags().BoolVar(&accept, "accept-loss", false, "don't ask before acting, even if the archive has more")
+	cmd.Flags().BoolVar(&accept, "accept-loss", false, "don't ask before acting")
+	cmd.Flags().BoolVar(&withoutArchive, "without-archive", false, "discard what only the archive has, if you can't restore it")
 	cmd.Flags().BoolVar(&stopServing, "stop-serving-nodes", false, "give up nodes that still write to the archive; they stop when they read it")
 	cmd.RunE = conn.runAdmin(func(cmd *cobra.Command, cluster *admin.Client, _ []string) error {
 		out := cmd.OutOrStdout()
@@ -79,11 +81,11 @@ are incomplete where events expired early, or where a retry may count twice.`,
 		}
 		display.Sources(out, plan)
 		display.Recoveries(out, plan.Recoveries)
-		if slices.ContainsFunc(plan.Recoveries, admin.Recovery.DiscardsArchived) {
-			fmt.Fprintf(out, "Afterwards, only a restore with --as-of %s has the archive's further entries, and only until its retention has passed.\n", plan.At.Format(time.RFC3339Nano))
-			if !accept {
-				return errors.New("nothing was changed, since the archive has more; --accept-loss goes on without that")
+		if why := health.WhyArchiveIsBetter(plan); why != "" {
+			if !withoutArchive {
+				return fmt.Errorf("nothing was changed, since %s; restore it as shown above, or give --without-archive to discard what only it has", why)
 			}
+			fmt.Fprintf(out, "Afterwards, only a restore with --as-of %s has the archive's further entries, and only until its retention has passed.\n", plan.At.Format(time.RFC3339Nano))
 		}
 		if !accept && !agreesToRisk(cmd, "Accept this loss?") {
 			return errors.New("nothing was changed; --accept-loss goes ahead")

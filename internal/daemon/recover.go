@@ -60,7 +60,7 @@ func (m *member) planRecovery(r *http.Request) (admin.RecoveryPlan, error) {
 	plan := admin.RecoveryPlan{Recoveries: survey.Recoveries(), NodesToGiveUp: survey.NodesToGiveUp(), At: time.Now().UTC()}
 	plan.LostNodesArchive = r.URL.Query().Has("watch_archive") && m.lostNodesArchive(r.Context(), plan.Recoveries)
 	if err := m.noteArchivedLoss(r.Context(), &plan); err != nil {
-		plan.ArchiveError = err.Error() // an archive that doesn't answer must not prevent a recovery
+		plan.ArchiveError = err.Error() // the operator may go on without the archive
 	}
 	return plan, nil
 }

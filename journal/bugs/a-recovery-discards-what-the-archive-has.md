@@ -8,7 +8,7 @@ Found by a review of release a680ff8b.
 
 **Cause.** The plan of a recovery compared only the nodes' copies.
 
-**Fix.** The plan also reads where each shard's archived log ends. If that is past the surviving copy, the command refuses without asking, and prints the restore or promotion that keeps the entries. `--accept-loss` still goes ahead, since scripts rely on it, and prints the `--as-of` that has them afterwards. The status names the archive beside the recovery.
+**Fix.** The plan also reads where each shard's archived log ends. If that is past the surviving copy, the command refuses without asking, and prints the restore or promotion that keeps the entries. `--accept-loss` still went ahead, since scripts rely on it, and printed the `--as-of` that has them afterwards. [That was a mistake](a-recovery-replays-no-archive.md). The status names the archive beside the recovery.
 An archive that doesn't answer, or has nothing of the shards, is reported and prevents no recovery.
 
 An independent tester lost two nodes 25 seconds apart. The second had gone on leading other shards, so its last 32 segments had nothing of a shard that had stopped, and the plan left that shard out. The plan now also reads the lost nodes' log from each survivor's last stamp on. It also reports a node that runs without its cluster's archive, and the `--as-of` is by the node's clock, not the operator's.

@@ -38,7 +38,22 @@ func RankSources(plan admin.RecoveryPlan) (sources []Source) {
 			"lately give-up " + cmp.Or(strings.Join(plan.NodesToGiveUp, " "), "NODE"),
 		})
 	}
-	return append(append(sources, archivedSources(plan)...), survivingSource(lossy))
+	last := survivingSource(lossy)
+	if WhyArchiveIsBetter(plan) != "" {
+		last.Command += " --without-archive"
+	}
+	return append(append(sources, archivedSources(plan)...), last)
+}
+
+// WhyArchiveIsBetter says why a restore may keep events that a plan's recoveries would discard, or returns "".
+func WhyArchiveIsBetter(plan admin.RecoveryPlan) string {
+	switch {
+	case slices.ContainsFunc(plan.Recoveries, admin.Recovery.DiscardsArchived):
+		return "the archive has more"
+	case plan.ArchiveError != "" && slices.ContainsFunc(plan.Recoveries, admin.Recovery.AcceptsLoss):
+		return "the archive may have more"
+	}
+	return ""
 }
 
 func archivedSources(plan admin.RecoveryPlan) (sources []Source) {

@@ -14,6 +14,7 @@ func TestARecoverysSourcesAreRankedByWhatTheyKeep(t *testing.T) {
 		promote = "lately promote --addr w1:7400,w2:7400 --archive-key KEY_FILE '/a'"
 		restore = "lately restore --replace --addr NEW_NODES --archive-key KEY_FILE '/a'"
 		accept  = "lately recover --accept-loss"
+		discard = accept + " --without-archive"
 	)
 	survivor := admin.Recovery{Remedy: admin.Promote, GivenUp: []string{"n1", "n2"}, Stamp: gapStart}
 	behind, avoidable := survivor, survivor
@@ -23,9 +24,9 @@ func TestARecoverysSourcesAreRankedByWhatTheyKeep(t *testing.T) {
 		archiveError string
 		want         []string
 	}{
-		"an archive with more":    {behind, "", []string{"", promote, restore, accept}},
+		"an archive with more":    {behind, "", []string{"", promote, restore, discard}},
 		"an archive with no more": {survivor, "", []string{"", accept}},
-		"a silent archive":        {survivor, "timeout", []string{"", "lately promote --without-archive --old-region-is-off --addr w1:7400,w2:7400", restore, accept}},
+		"a silent archive":        {survivor, "timeout", []string{"", "lately promote --without-archive --old-region-is-off --addr w1:7400,w2:7400", restore, discard}},
 		"a majority of disks":     {avoidable, "", []string{"", "lately give-up n1", accept}},
 		"only empty disks":        {admin.Recovery{Remedy: admin.Restart}, "", []string{accept}},
 		"a wrong clock":           {admin.Recovery{Remedy: admin.Rewind}, "", nil},

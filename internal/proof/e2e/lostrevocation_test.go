@@ -69,7 +69,7 @@ func TestARecoveryKeepsARevocationThatOnlyTheArchiveHas(t *testing.T) {
 	must(t, c.Kill(1))
 	must(t, c.Kill(2))
 	must(t, c.Restart(0))
-	c.recoverFrom(c.Processes()[0].Name, asAdmin...)
+	c.recoverFrom(c.Processes()[0].Name, append(asAdmin, "--without-archive")...)
 
 	if list := c.lately(as("token", "list")...); strings.Contains(list, "leaked") {
 		t.Errorf("the recovered catalog has the revoked token:\n%s", list)
@@ -139,7 +139,7 @@ func TestTheNodesCertificateRecoversASurvivorThatKnowsNoValidAdminToken(t *testi
 		return fmt.Sprint(c.Admin().At(c.Addrs()[0]).As(token).Call(t.Context(), http.MethodGet, "/v1/admin/recovery", nil, nil))
 	}
 	eventually(t, "the survivor to refuse the old token", stepTimeout, func() bool { return strings.Contains(refusal(options.Token), "token") })
-	c.recoverFrom(c.Processes()[0].Name, "--certs", certs, "--stop-serving-nodes")
+	c.recoverFrom(c.Processes()[0].Name, "--certs", certs, "--stop-serving-nodes", "--without-archive")
 	third := c.lately("token", "create", "third", "--rights", "admin", "--certs", certs)
 	if list, err := run("token", "list", "--token", third); err != nil || strings.Contains(list, "\nadmin ") {
 		t.Errorf("the new admin token lists %q, with error %v", list, err)

@@ -21,7 +21,7 @@ func TestARestoreOfRivalRecoveriesGivesOnlyTheOneThatIsNamed(t *testing.T) {
 	must(t, c.Kill(1))
 	recoverAlone := func(node int) (lineage string) {
 		must(t, c.Restart(node))
-		c.recoverFrom(c.Processes()[node].Name)
+		c.recoverFrom(c.Processes()[node].Name, "--without-archive")
 		eventually(t, "the catalog to hear of the shard's recovery", stepTimeout, func() bool {
 			m := valueOf(c.Admin().Map(t.Context()))
 			lineage = m.Lineage().String()

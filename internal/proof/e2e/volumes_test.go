@@ -108,7 +108,7 @@ func TestVolumesThatGoBackPastARecoveryServeNothing(t *testing.T) {
 			status, err := c.Admin().Status(t.Context())
 			return err == nil && !slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return !n.Up })
 		})
-		c.recoverFrom("n3")
+		c.recoverFrom("n3", "--without-archive")
 		c.awaitReady()
 		c.awaitArchive()
 	}).wantNoAnswerUntilRollbackIsFound()
