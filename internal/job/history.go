@@ -18,6 +18,8 @@ type History struct {
 	cluster     Cluster
 	shard       int
 	RecoveredAt int64
+	// AwaitsVouch says that a restore or a recovery may have undone jobs which the operator has yet to repeat.
+	AwaitsVouch bool
 }
 
 // ReadHistory must precede all else that a job learns of the shard.
@@ -29,7 +31,7 @@ func ReadHistory(ctx context.Context, cluster Cluster, shard int) (History, erro
 			return err
 		}
 		state, err := codec.ParseErasureState(answer)
-		h.RecoveredAt = state.RecoveredAt
+		h.RecoveredAt, h.AwaitsVouch = state.RecoveredAt, state.AwaitsVouch
 		return err
 	})
 	return h, err

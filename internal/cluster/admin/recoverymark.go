@@ -3,9 +3,11 @@ package admin
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // RecoveryMarkPrefix begins the name of a job that only marks a recovery of the catalog, which may have lost other jobs.
@@ -24,4 +26,12 @@ func MissingRecoveryMark(m *shardmap.Map, jobs []Job) (mark Job, missing bool) {
 // PresumedRecoveryMark returns the mark for a backup of this cluster that doesn't say whether its catalog was ever recovered.
 func PresumedRecoveryMark(cluster [16]byte) Job {
 	return Job{Name: fmt.Sprintf("%s%x-presumed", RecoveryMarkPrefix, cluster), Done: true, Repair: true}
+}
+
+// RestoreMarkPrefix begins the name of a job that only marks a backup's restore, which has lost the jobs that followed the backup.
+const RestoreMarkPrefix = "history-restore-"
+
+// RestoreMark returns the job that follows a backup's own. Its note is when the backup began, and the catalog gives it the time of the restore.
+func RestoreMark(backupID []byte, began time.Time) Job {
+	return Job{Name: fmt.Sprintf("%s%x", RestoreMarkPrefix, backupID), Note: codec.AppendTime(nil, began.UnixMilli()), Done: true, Repair: true}
 }

@@ -270,7 +270,7 @@ func TestABackupOfAFullCatalogRestores(t *testing.T) {
 	old.lately("backup", dir)
 	restored := start(t, dev.Options{Nodes: 1, NoInit: true})
 	restored.lately("restore", dir)
-	if got := len(valueOf(restored.Admin().Jobs(t.Context()))); got != jobs+1 {
-		t.Errorf("the restored catalog has %d of %d jobs", got, jobs+1)
+	if got := len(valueOf(restored.Admin().Jobs(t.Context()))); got != jobs+2 { // with the repair, and the restore's mark
+		t.Errorf("the restored catalog has %d of %d jobs", got, jobs+2)
 	}
 }

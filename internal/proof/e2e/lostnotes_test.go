@@ -59,8 +59,6 @@ func TestABackupThatCannotShowARecoveryCountsAsRecovered(t *testing.T) {
 		if isRefused {
 			restored.refused("a backup before format 4", args...)
 		} else {
-			restored.refused("their period has been repaired", args...) // by the sample, which looks like a repair since the restore
-			restored.lately("vouch")
 			restored.lately(args...)
 		}
 		must(t, restored.Destroy())

@@ -175,8 +175,8 @@ func (j *Job) refuseRepaired(p codec.Period) error {
 
 // refuseRepairedSinceLoss is for an import that may be a repeat, and whose first run's note a restore has lost.
 func (j *Job) refuseRepairedSinceLoss(p codec.Period) error {
-	return j.refuseImport(p, "a restore or a recovery may have undone an import of these events, and their period has been repaired. If that repair's files had them, "+
-		"they count already, so leave this import out. If they didn't, give --force. If you can't tell, run a repair %s", withAllEvents)
+	return j.refuseImport(p, "a restore or a recovery may have undone an import of these events, and their period has been repaired or topped up since. If that brought them, "+
+		"they count already, so leave this import out. If it didn't, give --force. If you can't tell, run a repair %s", withAllEvents)
 }
 
 func (j *Job) refuseAbsent(targets []*target) error {

@@ -203,7 +203,7 @@ func (c *cluster) restore(b backup) {
 		}
 	}
 	c.everywhere(codec.RestoreEnd())
-	c.startCatalog(b.jobs)
+	c.startCatalog(append(slices.Clip(b.jobs), admin.RestoreMark(fmt.Append(nil, b.began), time.UnixMilli(b.began))))
 }
 
 // recoverFrom has a shard go on from an old copy. The catalog keeps what it has.

@@ -26,10 +26,15 @@ func (r *repair) findCrossings(ctx context.Context, s *shard, book *notebook, so
 	}
 	p := r.period
 	r.findMovedAmongSparse(book, slices.DeleteFunc(named, func(e codec.NamedEvent) bool { return p.Contains(e.Time) }), sorted)
+	horizons := r.horizons()
+	for entity, spans := range r.ledgers[s.number].Spans {
+		findMovedEvents(book, entity, slices.DeleteFunc(slices.Clone(spans), func(s codec.Span) bool {
+			return s.Unverifiable || s.SharedSince != 0 || s.Last < horizons[entity] || s.Period().Overlaps(p)
+		}), sorted)
+	}
 	if r.keys != nil { // the spans have other entities' events too
 		return nil
 	}
-	horizons := r.horizons()
 	for entity, spans := range r.ledgers[s.number].Spans {
 		for _, e := range []edge{
 			{inside: codec.Period{From: p.From, To: p.From + edgeMillis}, outside: codec.Period{From: max(p.From-edgeMillis, 0), To: p.From}},

@@ -81,3 +81,31 @@ func TestARepairWithOtherTimesIsRefusedOnceItsSpansHaveMerged(t *testing.T) {
 		return c.job(rows).Repair(t.Context(), repair)
 	})
 }
+
+func TestARepairDoublesNoOldLoneEventThatItsFilesMoveIntoItsPeriod(t *testing.T) {
+	period := codec.Period{From: noon + 10*minute, To: noon + 20*minute}
+	for name, times := range map[string]struct{ saved, inFile int64 }{
+		"at its end":   {period.To + second, period.To - second},
+		"at its start": {period.From - second, period.From + second},
+		"from afar":    {period.To + 30*minute, period.From + minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t)
+			c.pass(times.saved - c.now)
+			c.live(payment{id: "lone", time: c.now, card: "c1", amount: 10})
+			c.pass(2 * hour)
+			later := c.sendAtCommit("later", c.now+80*minute, 700, 0, 0) // which take the place of the events that the shard names
+			repair := func(p codec.Period, file ...payment) (Report, error) {
+				options := repairOf(p)
+				options.Events = len(file)
+				return c.job(file).Repair(t.Context(), options)
+			}
+			moved, other := payment{id: "lone", time: times.inFile, card: "c1", amount: 10}, payment{id: "other", time: times.inFile, card: "c1", amount: 10}
+			_, err := repair(period, other)
+			c.must(err)
+			wider := c.refused("with other times", func() (Report, error) { return repair(period, other, moved) })
+			c.removeBy(wider, []payment{other, moved}) // one bucket loses the event
+			c.want("c1", "n", day, len(later)+2)
+		})
+	}
+}

@@ -70,19 +70,25 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 		return report, err
 	}
 	j.shared.compare = j.findFillOverlaps
+	var census *fillCensus
 	reset := func() {
 		for _, t := range targets {
 			t.provenSince = millisOf(options.Since)
 		}
+		census = j.newFillCensus(book, targets)
 	}
 	err = j.survey(ctx, book, reset, func(ctx context.Context, s *shard, sorted []update) error {
 		for i := range sorted {
 			book.recognise(&sorted[i], codec.Period{})
 		}
+		census.add(sorted)
 		return s.prove(ctx, sorted, targets, options.Since)
 	})
 	if err != nil {
 		return report, err
+	}
+	if !j.options.Force {
+		j.disproveByEarlierFills(book, census, targets, millisOf(options.Since))
 	}
 	if j.options.OnlyExtends && len(j.erasures.keys) > 0 {
 		return report, refuse("the files have events of keys that were erased, and keeping those out of other entities needs the admin right. Leave them out of the export, or have an admin run this")
@@ -104,6 +110,9 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 		return report, nil
 	}
 	if err := j.saveNote(ctx, book.finish(noteFill), false); err != nil {
+		return report, err
+	}
+	if err := j.saveCounts(ctx, census); err != nil {
 		return report, err
 	}
 	if err := j.spreadMarks(ctx, targets); err != nil {

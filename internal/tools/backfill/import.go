@@ -290,7 +290,7 @@ func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*not
 		return nil, j.refuseRepaired(found.period)
 	case options.Disjoint && found.period.From < book.unrecordedBefore:
 		return nil, j.refuseUnrecorded(found.period)
-	case options.Disjoint && j.hasLoss(codec.GapUndone) && slices.ContainsFunc(book.repairs, found.period.Overlaps):
+	case options.Disjoint && j.mayBeBackSinceRestore(book, found.period):
 		return nil, j.refuseRepairedSinceLoss(found.period)
 	case options.Disjoint:
 		return unverified()

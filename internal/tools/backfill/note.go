@@ -117,6 +117,10 @@ type notebook struct {
 	newest  string         // the name of the catalog's last job
 	repairs []codec.Period // of those that are repairs
 	known   map[uint64]knownEvent
+	// restores are those of backups, oldest first.
+	restores []restore
+	// filled has what earlier fills have counted in their files.
+	filled []eventCounts
 	// repaired has the events that have left known for a repair of their time, which may have loaded them again.
 	repaired map[uint64]knownEvent
 	// beforeForeign is how many of earlier precede the catalog's last job that has no note, such as an import over HTTP.
@@ -155,6 +159,14 @@ func (j *Job) readNotes(ctx context.Context) (*notebook, error) {
 	}
 	b := &notebook{known: map[uint64]knownEvent{}, repaired: map[uint64]knownEvent{}, unrecordedBefore: j.unrecordedBefore(jobs)}
 	for _, job := range jobs {
+		switch {
+		case strings.HasPrefix(job.Name, admin.RestoreMarkPrefix):
+			b.addRestore(job)
+			continue
+		case strings.HasPrefix(job.Name, admin.FilledPrefix):
+			b.addFilled(job)
+			continue
+		}
 		b.newest = job.Name
 		n, ok := decodeNote(job)
 		if !ok {

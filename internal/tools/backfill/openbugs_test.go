@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/proof/knownbug"
@@ -27,87 +26,6 @@ func (c *cluster) isRefusal(err error, because string) bool {
 	}
 	c.must(err)
 	return false
-}
-
-// The retry comes just before the first try's ID expires, and is lost. The new primary then waits three minutes before it marks that.
-func TestKnownATopUpDoublesALostRetryWhoseGapIsMarkedLate(t *testing.T) {
-	c, retry := start(t), payment{id: "retried", time: noon, card: "c1"}
-	c.live(retry)
-	c.idle(9*minute + 30*second)
-	retry.time = c.now
-	all := []payment{retry, {id: "saved", time: c.now, card: "c1"}}
-	c.live(all[1])
-	c.everywhere(codec.PendingNote{Settled: true}.Command())
-	lostIn := codec.Period{From: c.now - 5*minute, To: c.now + minute + 1}
-	c.everywhere(codec.PendingNote{}.Command())
-	c.idle(3 * minute)
-	c.everywhere(codec.PendingNote{Silent: codec.Roster{codec.Anyone}, LostIn: lostIn}.Command())
-	c.idle(10 * minute)
-	gap, _ := c.gapToTopUp()
-	_, err := c.job(all).TopUp(t.Context(), topUpOf(gap, all))
-	c.must(err)
-	got := c.askCard("c1", "n")
-	knownbug.Expect(t, "journal/bugs/a-late-mark-lets-a-top-up-double-a-retry.md", got.Complete && got.Value == 3, "two events count as three, trusted")
-}
-
-func TestKnownADisjointImportThatIsRepeatedAfterTheVouchCountsTwice(t *testing.T) {
-	c, shop, phone := start(t), series("shop", 20_000, 100, noon-2*hour), series("phone", 1, 0, noon-2*hour-minute-7)
-	c.load(shop, Import{UniqueIDs: true})
-	b := c.backUp()
-	c.load(phone, Import{Disjoint: true})
-	c.pass(hour)
-	c.restore(b)
-	c.repair(codec.Period{From: noon - 3*hour, To: noon - hour}, slices.Concat(shop, phone))
-	c.vouch()
-	_, err := c.job(phone).Import(t.Context(), Import{Disjoint: true})
-	c.isRefusal(err, "")
-	got := c.ask(api.Question{Entity: "card", Key: "c1", Object: "n", Window: 3 * time.Hour, Ago: 2 * time.Hour})
-	knownbug.Expect(t, "journal/bugs/a-vouch-hides-what-a-restore-has-undone.md", got.Complete && got.Value == int64(len(shop))+2, "the repeated row counts twice, trusted")
-}
-
-// Of three loads, a shard loses the last two, and the operator repeats only the third.
-func TestKnownAVouchHidesALostLoadOnceALaterOneIsRepeated(t *testing.T) {
-	c := start(t, blocklist)
-	c.loadBlocked(true, "card,shop\nc2,lost\n")
-	shard := c.shardOf("c1")
-	old := pagesOf(c.copies[shard][0])
-	c.pass(hour)
-	c.loadBlocked(false, "card,shop\nc1,stolen\n")
-	c.pass(hour)
-	c.loadBlocked(false, "card,shop\nc3,lost\n")
-	c.pass(hour)
-	c.recoverFrom(shard, old)
-	c.loadBlocked(false, "card,shop\nc3,lost\n")
-	_, err := c.jobOn("", Options{}).vouch(t.Context())
-	if !c.isRefusal(err, "lately load") {
-		c.pass(8 * minute)
-		c.removeBy(codec.Period{From: noon - hour, To: c.now - 6*minute}, nil) // the gap has no events
-	}
-	got := c.ask(api.Question{Entity: "card", Key: "c1", Object: "blocked"})
-	knownbug.Expect(t, "journal/bugs/a-vouch-hides-what-a-restore-has-undone.md", got.Complete && spell(got) == "", "a blocked card has no row, trusted")
-}
-
-// The cluster has the event just after the period, and the file has it just before the period's end.
-func TestKnownARepairDoublesAnOldLoneEventThatItsFilesPutBeforeItsEnd(t *testing.T) {
-	c, end := start(t), noon+10*minute
-	c.pass(end + second - c.now)
-	c.live(payment{id: "lone", time: c.now, card: "c1", amount: 10})
-	c.pass(2 * hour)
-	rows := c.sendAtCommit("later", c.now+80*minute, 700, 0, 0) // which take the place of the events that the shard names
-	repair := repairOf(codec.Period{From: noon, To: end})
-	repair.Events = 1
-	_, err := c.job([]payment{{id: "lone", time: end - second, card: "c1", amount: 10}}).Repair(t.Context(), repair)
-	c.isRefusal(err, "time")
-	got := c.askCard("c1", "n")
-	knownbug.Expect(t, "journal/bugs/jobs-that-miss-a-wrong-file.md", got.Complete && got.Value == int64(len(rows))+2, "the event counts twice, trusted")
-}
-
-func TestKnownASecondFillTakesFilesThatLackAnEventInTheMidstOfASpan(t *testing.T) {
-	c, history := filledBeyondItsLedger(t)
-	c.evolve(sums(daySum + ", n: {counter: {}, keep: 24h, bucket: 1h}"))
-	c.isRefusal(c.fill(slices.Delete(history, 45, 46), Fill{Objects: []string{"card.n"}}), "lack events")
-	got := c.ask(api.Question{Entity: "card", Key: "c1", Object: "n", Window: 20 * time.Hour})
-	knownbug.Expect(t, "journal/bugs/jobs-that-miss-a-wrong-file.md", got.Complete && got.Value == 99, "99 of 100 events count, trusted")
 }
 
 func TestKnownAFillFromATopicKeepsALateRecordFromBeingImported(t *testing.T) {
@@ -256,4 +174,19 @@ func TestKnownARepairOfPaymentsFlagsATablesRows(t *testing.T) {
 	c.must(err)
 	got := c.ask(api.Question{Entity: "card", Key: "c1", Object: "blocked"})
 	knownbug.Expect(t, "journal/bugs/printed-cures-that-fail.md", !got.Complete, "no repair can leave the table out, and its row is flagged by %+v", got.Cause())
+}
+
+// The cluster has two events just after the period, and the file has one of them just before the period's end.
+func TestKnownARepairDoublesAnOldEventThatSharesItsSpan(t *testing.T) {
+	c, end := start(t), noon+10*minute
+	c.pass(end + second - c.now)
+	c.live(payment{id: "moved", time: c.now, card: "c1", amount: 10}, payment{id: "other", time: c.now, card: "c1", amount: 10})
+	c.pass(2 * hour)
+	rows := c.sendAtCommit("later", c.now+80*minute, 700, 0, 0) // which take the place of the events that the shard names
+	repair := repairOf(codec.Period{From: noon, To: end})
+	repair.Events = 1
+	_, err := c.job([]payment{{id: "moved", time: end - second, card: "c1", amount: 10}}).Repair(t.Context(), repair)
+	c.isRefusal(err, "time")
+	got := c.askCard("c1", "n")
+	knownbug.Expect(t, "journal/bugs/jobs-that-miss-a-wrong-file.md", got.Complete && got.Value == int64(len(rows))+3, "the event counts twice, trusted")
 }

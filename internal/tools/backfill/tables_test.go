@@ -18,9 +18,50 @@ const blocklist = "      blocked: {table: {fields: [shop], delete: {device: unbl
 
 func (c *cluster) loadBlocked(replaces bool, text string) {
 	c.t.Helper()
+	c.must(c.tryLoadBlocked(replaces, text))
+}
+
+func (c *cluster) tryLoadBlocked(replaces bool, text string) error {
 	snapshot := load.Snapshot{Sources: []ingest.Source{{Name: "file", Data: strings.NewReader(text), Size: int64(len(text))}}}
 	_, err := (&load.Job{Snapshot: snapshot, Cluster: &inTurn{cluster: c}, Table: "card.blocked", AsOf: time.UnixMilli(c.now), Replace: replaces}).Run(c.t.Context())
-	c.must(err)
+	return err
+}
+
+func (c *cluster) wantOnlyAWholeLoad(text string) {
+	c.t.Helper()
+	before := c.digests()
+	if err := c.tryLoadBlocked(false, text); err == nil || !strings.Contains(err.Error(), "Load the whole table, with --replace") || !slices.Equal(before, c.digests()) {
+		c.t.Fatalf("got %v, want a refusal that changes nothing", err)
+	}
+}
+
+// A shard loses a load that blocks c1, and perhaps a later one. The next load brings c3.
+func TestNoLoadHidesThatAShardHasLostAnother(t *testing.T) {
+	const first, stolen, next = "card,shop\nc2,lost\n", "card,shop\nc1,stolen\n", "card,shop\nc3,lost\n"
+	for name, lost := range map[string][]string{"a repeat of the later one": {stolen, next}, "a new load": {stolen}, "a repeat of the only one": {stolen}} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, blocklist)
+			c.loadBlocked(true, first)
+			shard := c.shardOf("c1")
+			old := pagesOf(c.copies[shard][0])
+			for _, text := range lost {
+				c.pass(hour)
+				c.loadBlocked(false, text)
+			}
+			c.pass(hour)
+			if c.recoverFrom(shard, old); name == "a repeat of the only one" {
+				c.loadBlocked(false, stolen)
+			} else {
+				c.wantOnlyAWholeLoad(next)
+				c.loadBlocked(true, first+"c1,stolen\nc3,lost\n")
+			}
+			c.vouch()
+			c.pass(8 * minute)
+			c.removeBy(codec.Period{From: noon - hour, To: c.now - 6*minute}, nil) // the gap has no events
+			c.want("c1", "blocked", 0, "stolen")
+			c.loadBlocked(false, next)
+		})
+	}
 }
 
 func TestNoVouchHidesALoadThatOneShardHasLost(t *testing.T) {
@@ -36,7 +77,7 @@ func TestNoVouchHidesALoadThatOneShardHasLost(t *testing.T) {
 			return Report{}, err
 		}
 		c.refused("lately load card.blocked FILE... --replace --as-of", vouch)
-		c.loadBlocked(false, "card,shop\nc2,lost\n")
+		c.wantOnlyAWholeLoad("card,shop\nc2,lost\n")
 		c.refused("lately load card.blocked", vouch)
 		c.pass(2 * minute)
 		c.loadBlocked(true, "card,shop\nc1,stolen\n")

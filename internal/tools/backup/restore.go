@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/latelydb/lately/internal/archive"
 	"github.com/latelydb/lately/internal/archive/follow"
@@ -41,7 +42,7 @@ func Restore(ctx context.Context, config transport.Config, from Location, m *Man
 	}); err != nil {
 		return nil, err
 	}
-	if err := target.CopyJobs(ctx, m.Jobs); err != nil {
+	if err := target.CopyJobs(ctx, append(slices.Clip(m.Jobs), admin.RestoreMark(m.ID(), m.Started))); err != nil {
 		return nil, err
 	}
 

@@ -163,7 +163,7 @@ func (j *Job) try(ctx context.Context) (report Report, err error) {
 	if err := j.refuseFirstInPart(states); err != nil {
 		return report, err
 	}
-	if err := errors.Join(spool.flush(), j.checkRows(states)); err != nil {
+	if err := errors.Join(spool.flush(), j.checkRows(states), j.refuseHidingLostLoads(states)); err != nil {
 		return report, err
 	}
 	if err := j.checkErasures(ctx, states, spool); err != nil || j.DryRun {

@@ -115,3 +115,19 @@ func (j *Job) countErased(ctx context.Context, shard int, command []byte) (erase
 	})
 	return erased, err
 }
+
+// refuseHidingLostLoads keeps a load without Replace from hiding that a shard has lost others. A vouch finds that only by the shards' last loads,
+// which this one would make alike. So it must itself be the one load that such a shard lacks.
+func (j *Job) refuseHidingLostLoads(states []codec.TableState) error {
+	newest := slices.MaxFunc(states, func(a, b codec.TableState) int { return cmp.Compare(a.Last.Number, b.Last.Number) })
+	if j.Replace || newest.Last.Number == 0 || max(newest.Last.AsOf, newest.LoadedAsOf) < newest.Now-j.table.Keep {
+		return nil
+	}
+	for shard, s := range states {
+		lacked := newest.Last.Number - max(s.Last.Number, codec.FirstLoad-1)
+		if j.histories[shard].AwaitsVouch && (lacked > 1 || lacked == 1 && newest.Last.Digest != j.load.Digest) {
+			return fmt.Errorf("shard %d has lost loads of %s in a restore or a recovery, and these rows wouldn't make up for them. Load the whole table, with --replace", shard, j.table)
+		}
+	}
+	return nil
+}
