@@ -21,7 +21,7 @@ A top-up of that gap reads seven or eight minutes of events, since its edges are
 The hold is derived from the gaps, every five seconds and only when an ID is due. So whatever opens or ends a gap needs no code for it.
 
 **A shard that was down would expire its IDs before it learns of its gap,** since its first entry moves the stamp. So IDs age by the stamp of the entry before, which is enough for a recovery.
-A primary marks the loss of pending events only after it has asked the other copies. So the shard waits two minutes after a step of over a minute, or when [a new primary says so](bugs/a-top-up-counts-a-lost-retry-twice.md).
+A primary marks the loss of pending events only after it has asked the other copies. So the shard waits two minutes after a step of over a minute, or when [a new primary says so](bugs/a-top-up-counts-a-lost-retry-twice.md). If it has had pending events, it [waits for the mark](bugs/a-late-mark-lets-a-top-up-double-a-retry.md).
 
 ## Why it is no import
 

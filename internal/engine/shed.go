@@ -35,7 +35,11 @@ func (st *onceState) overdueIDs() uint64 {
 }
 
 func (st *onceState) shedIDs() {
+	held := st.ids.periods
 	st.ids.limitOverdue(st.stamp, st.rememberIDs, st.overdueIDs()/2)
+	if shed := len(held) - len(st.ids.periods); shed > 0 && st.idHold.from != 0 {
+		st.ruleOutTopUps(held[shed-1].last + st.rememberIDs + maxEarliness) // no retry of those events had a later time
+	}
 	s := &st.streams
 	periods := s.backlog.periods
 	s.backlog.limitOverdue(math.MaxInt64, 0, s.backlog.Len()/2)

@@ -54,6 +54,9 @@ func (st *store) notePending(note codec.PendingNote) codec.Outcome {
 	} else if len(note.Silent)+len(note.Answered) == 0 && st.rules >= codec.RulesV7 {
 		st.awaitMark()
 	}
+	if note.Settled || len(note.Silent) > 0 {
+		st.idHold.stopAwaitingMark()
+	}
 	marks := &st.missing.silent
 	*marks = append(*marks, ShardMark{note.Silent, note.LostIn})
 	for i, mark := range *marks {

@@ -20,11 +20,22 @@ const (
 
 // idHold keeps the ID log from expiring.
 type idHold struct {
-	from     int64 // the start of the oldest gap whose IDs are kept, or 0
+	from     int64 // the start of the oldest gap whose IDs are kept, or unmarkedGap, or 0
 	until    int64 // the stamp at which that gap loses them
 	reviewAt int64
 	// filledUpTo is the latest event time that a fill has given to only some objects. Those forget its ID before the hold would.
+	// From RulesV8 on it also passes each gap whose hold has ended, since a lost event may be the retry of one whose ID has gone with it.
 	filledUpTo int64
+}
+
+// unmarkedGap stands for a gap that a new primary has yet to mark or to rule out.
+const unmarkedGap = 1
+
+// ruleOutTopUps is for the gaps that begin up to a time.
+func (st *onceState) ruleOutTopUps(upTo int64) {
+	if st.rules >= codec.RulesV8 {
+		st.idHold.filledUpTo = max(st.idHold.filledUpTo, upTo)
+	}
 }
 
 // shortfalls yields the gaps that only lack events. It widens them to whole minutes, whose events the ledger can count.
@@ -76,6 +87,12 @@ func (st *onceState) heldFrom() int64 {
 	if st.rules < codec.RulesV7 {
 		return 0
 	}
+	if h.from == unmarkedGap && h.until != 0 {
+		if st.stamp < h.until {
+			return unmarkedGap
+		}
+		st.ruleOutTopUps(h.until - idHoldMs)
+	}
 	if st.stamp >= h.reviewAt || h.from == 0 && st.ids.hasOverdue(st.idClock(), st.rememberIDs) {
 		after, from := st.unknownUpTo(), int64(0)
 		if st.stamp >= h.until {
@@ -84,6 +101,11 @@ func (st *onceState) heldFrom() int64 {
 		for _, p := range st.shortfalls {
 			if p.From > after && p.To+idHoldMs > st.stamp && (from == 0 || p.From < from) {
 				from = p.From
+			}
+		}
+		for _, p := range st.shortfalls {
+			if from == 0 || p.From < from {
+				st.ruleOutTopUps(p.From)
 			}
 		}
 		if from != h.from {
@@ -98,9 +120,20 @@ func (st *onceState) heldFrom() int64 {
 }
 
 // awaitMark keeps all IDs for an outage that is no leap, and a minute more. A new primary marks lost pending events only once it has
-// asked the other copies, and any of those events may be the retry of one whose ID is about to expire.
+// asked the other copies, and any of those events may be the retry of one whose ID is about to expire. From RulesV8 on, a shard that
+// has had pending events also keeps them until that mark, or the note that it is settled.
 func (st *onceState) awaitMark() {
-	st.idHold = idHold{from: 1, reviewAt: st.stamp + 2*leapMs, filledUpTo: st.idHold.filledUpTo}
+	st.idHold = idHold{from: unmarkedGap, reviewAt: st.stamp + 2*leapMs, filledUpTo: st.idHold.filledUpTo}
+	if st.rules >= codec.RulesV8 && st.settledAt != 0 {
+		st.idHold.until = st.stamp + idHoldMs
+	}
+}
+
+// stopAwaitingMark leaves the IDs to the next review of the gaps.
+func (h *idHold) stopAwaitingMark() {
+	if h.from == unmarkedGap {
+		h.until = 0
+	}
 }
 
 // unknownUpTo returns the latest time of which some object may have an event whose ID a top-up wouldn't find.
