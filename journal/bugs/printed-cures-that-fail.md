@@ -11,7 +11,6 @@ State: open
 | A top-up from a topic fails after 30 s beside a transaction that began after its period. | It reads up to the high watermark, and not the last stable offset. | none |
 | A top-up or a fill refuses a partition that was only idle, if the brokers have deleted its older records. | It wants a record from before the period. | none |
 | The status prints a top-up where an overlapping gap needs a repair. The top-up then prints that. | Each kind of gap chooses its own cure. | none |
-| Until the vouch, `import --disjoint` is refused even beside a repair that the backup had. | A restore records its jobs anew. | none |
 | The status offers a flag that confirms an `ambiguous snapshot`, though there is none. | It gives the advice of any other ambiguity. | none |
 | `restore --check` passes an archive at which the restore stops, for an erasure that only some shards have. | It loads no checkpoint. | none |
 | Beside a table that follows a database, a repair of payments needs `--absent` and `--force`, and flags the rows of its period until a load. | A repair covers all of an entity's objects, and no export has the table's changes. | `TestKnownARepairOfPaymentsFlagsATablesRows` |
