@@ -28,7 +28,8 @@ I first meant to flag the note of a repair that runs while a vouch is awaited. T
 **Fix.** The load refuses, since it is the last to see the difference. While a shard that awaits a vouch is behind another, a load must replace the table, or have the very rows of the only load that is lost.
 Each shard could instead list the digests of its loads, for the vouch to compare. That would also allow several repeats in a row, but needs a new section in checkpoints, and a bound.
 
-**Cost.** Two lost loads need one whole load. So do two interrupted repeats of one.
+**Cost.** Two lost loads need one whole load. So does a load that is twice interrupted before the vouch, and before it has reached every shard.
+`TestTheWhole` showed that price in 3 of its seeds, whose operator used to repeat each load in turn. It now follows the refusal.
 
 **What no vouch can see** is a load that every shard has lost, as after a restore. A record in the catalog wouldn't help: it goes back with the backup, and a recovery that takes every shard nearly always takes the catalog too.
 The cluster is then just as if there had been no load, and the vouch is the operator's statement that there was none.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/tools/load"
 )
@@ -147,6 +148,11 @@ func (w *world) loadTable(table string, s snapshot) (isLoaded bool) {
 	if err != nil && !s.replaces && table == "later" && strings.Contains(err.Error(), "load the whole table, with --replace") {
 		s.replaces = true // it has every card
 		return w.loadTable(table, s)
+	}
+	awaitsVouch := slices.ContainsFunc(w.copies, func(copies [2]*engine.Shard) bool { return copies[0].AwaitsVouch() })
+	if err != nil && !s.replaces && awaitsVouch && strings.Contains(err.Error(), "has lost loads") {
+		w.loadAfresh(table)
+		return true
 	}
 	if err != nil && (hasBegun || !containsAny(err.Error(), "a later snapshot", "take a newer one", "has not ended")) {
 		w.t.Fatal(err)
