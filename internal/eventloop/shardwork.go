@@ -12,6 +12,7 @@ type WorkMeter struct {
 	at     time.Time
 	worked time.Duration
 	counts [][2]uint64
+	copies []admin.CopyReport
 }
 
 // read returns the share of their time in which the loops have worked since the last call, and visits each shard with its rates.
@@ -34,12 +35,14 @@ func (w *WorkMeter) read(m *metrics, loops *loopGroup, visit func(shardmap.Shard
 func (n *Node) HasBot() bool { return n.server.HasBot(now().Mono) }
 
 // MeasureWork returns a report that has only how busy the node has been since the meter's last use, and the reads of the shards that it leads.
-// It leaves their updates out, of which an import can give one shard many for a moment.
+// It leaves their updates out, of which an import can give one shard many for a moment. The meter's next use overwrites the report.
 func (n *Node) MeasureWork(meter *WorkMeter) (r admin.Report) {
+	r.Copies = meter.copies[:0]
 	r.Busy = meter.read(n.metrics, &n.loops, func(id shardmap.ShardID, rates shardRates) {
 		if n.Leads(id) {
 			r.Copies = append(r.Copies, admin.CopyReport{Shard: id, Serving: true, ReadsPerSecond: rates.reads})
 		}
 	})
+	meter.copies = r.Copies
 	return r
 }

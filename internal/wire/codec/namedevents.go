@@ -1,6 +1,9 @@
 package codec
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // NamedEvent is the time at which a shard has saved an event.
 type NamedEvent struct {
@@ -19,6 +22,7 @@ const MaxNamedEvents = 1 << 12
 
 // AppendTo appends nothing if there is no event.
 func (all NamedEvents) AppendTo(dst []byte) []byte {
+	dst = slices.Grow(dst, len(all)*(8+TimeBytes)) // each checkpoint has these, and growing by steps would make five times the garbage
 	for _, e := range all {
 		dst = AppendTime(binary.LittleEndian.AppendUint64(dst, e.Name), e.Time)
 	}
