@@ -1,14 +1,20 @@
 package eventloop
 
 import (
+	"slices"
+
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/pause"
+	"github.com/latelydb/lately/internal/store"
 )
 
 // runBulkApplier applies the tasks that would hold a loop for milliseconds. A node has one for each core, and each pauses as all
 // bulk work does. It borrows a loop's means of applying, and polls nothing.
 func (n *Node) runBulkApplier() {
-	var l *loop
+	var (
+		l                         *loop
+		forImports, forCatchingUp pause.Func
+	)
 	for {
 		select {
 		case <-n.ctx.Done():
@@ -17,11 +23,14 @@ func (n *Node) runBulkApplier() {
 		}
 		if l == nil {
 			l = newLoop(n, -1)
-			l.applier.Pause = l.timed(n.NewPause())
+			forImports, forCatchingUp = l.timed(n.NewPause()), l.timed(n.newCatchUpPacer().pause)
 		}
 		for !n.bulkTasks.empty() && n.ctx.Err() == nil {
 			if l.batch = n.bulkTasks.take(now().Mono, l.batch, 0); !n.bulkTasks.empty() {
 				n.bulkTasksDue.raise()
+			}
+			if l.applier.Pause = forCatchingUp; slices.ContainsFunc(l.batch, (*store.Task).HasImport) {
+				l.applier.Pause = forImports
 			}
 			l.applyBatch()
 			n.wakeLoop()

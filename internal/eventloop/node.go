@@ -118,7 +118,7 @@ type Node struct {
 	bulkTasksDue             signal
 	spare                    spareMeter
 	cleanup                  cleanupQueue
-	movePace                 *sharedPace
+	movePace, catchUpPace    *sharedPace
 	idleSources              idleSources
 	largeReader, spareReader largeReader
 	pageReads                *disk.ReadQueue
@@ -150,6 +150,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n.shards.Store(config.Map)
 	n.movePace = newSharedPace(flow.MoveShare * float64(max(cores()/2, 1)))
+	n.catchUpPace = newSharedPace(flow.CatchUpShare * float64(cores()))
 	if err := n.loops.open(); err != nil {
 		return nil, err
 	}

@@ -89,6 +89,13 @@ func (n *Node) newMovePacer() *pacer {
 	return p
 }
 
+// newCatchUpPacer is for the work that flow.CatchUpShare names. All of that has one pace.
+func (n *Node) newCatchUpPacer() *pacer {
+	p := n.newPacer(flow.CatchUpShare)
+	p.pace = n.catchUpPace
+	return p
+}
+
 // NewPause is for one goroutine's bulk work outside this package.
 func (n *Node) NewPause() pause.Func { return n.newPacer(flow.BulkShare).pause }
 

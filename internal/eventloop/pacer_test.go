@@ -7,8 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -18,7 +20,7 @@ func shareOfPacedWork(t *testing.T, newPacer func(*Node) *pacer, goroutines int,
 	const piece, length = 100 * time.Microsecond, 10 * time.Second
 	var pieces, late atomic.Int64
 	synctest.Test(t, func(*testing.T) {
-		n := &Node{movePace: newSharedPace(flow.MoveShare)}
+		n := &Node{movePace: newSharedPace(flow.MoveShare), catchUpPace: newSharedPace(flow.CatchUpShare)}
 		if n.spare.measuredAt = time.Now().Add(time.Hour); isShort {
 			n.spare.spare.Measure(0, time.Hour, 1)
 		}
@@ -56,6 +58,26 @@ func TestBulkWorkSleepsDownToItsFloorOnAFullNodeOrBesideLateChecks(t *testing.T)
 func TestAllTransfersOfANodeShareOneFloor(t *testing.T) {
 	if got := shareOfPacedWork(t, (*Node).newMovePacer, 4, false, true); got < flow.MoveShare-0.005 || got > flow.MoveShare+0.005 {
 		t.Errorf("four transfers got %.3f of a core", got)
+	}
+}
+
+func TestOnlyTheFetchesOfANodesOwnShardsGetTheFloorOfCatchingUp(t *testing.T) {
+	for _, c := range []struct {
+		fetch replicaset.Fetch
+		want  float64
+	}{
+		{replicaset.Fetch{Group: 0, Replaces: true}, flow.CatchUpShare},
+		{replicaset.Fetch{Group: 1, Replaces: true}, flow.MoveShare},
+		{replicaset.Fetch{Group: 0}, flow.MoveShare},
+	} {
+		newPacer := func(n *Node) *pacer {
+			n.config.Self = 1
+			n.shards.Store(&shardmap.Map{Shards: []shardmap.Shard{{Want: []shardmap.NodeID{1, 2}}, {Want: []shardmap.NodeID{2, 1}}}})
+			return n.newFetchPacer(c.fetch)
+		}
+		if got := shareOfPacedWork(t, newPacer, 4, false, true); got < c.want-0.005 || got > c.want+0.005 {
+			t.Errorf("%+v: four fetches got %.3f of a core", c.fetch, got)
+		}
 	}
 }
 

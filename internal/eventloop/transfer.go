@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -77,11 +78,19 @@ func firstPiece(p []byte, between pause.Func) []byte {
 }
 
 // transferPause is nil for a transfer that commits wait for.
-func (n *Node) transferPause(urgent bool) pause.Func {
+func transferPause(urgent bool, p *pacer) pause.Func {
 	if urgent {
 		return nil
 	}
-	return n.newMovePacer().pause
+	return p.pause
+}
+
+// newFetchPacer hurries the shards that a returning node should lead, since its peers bear their checks meanwhile.
+func (n *Node) newFetchPacer(f replicaset.Fetch) *pacer {
+	if f.Replaces && slices.Index(n.shards.Load().Group(f.Group).Want, n.config.Self) == 0 {
+		return n.newCatchUpPacer()
+	}
+	return n.newMovePacer()
 }
 
 // fetch loads a peer's checkpoint of one group.
@@ -143,7 +152,7 @@ func (n *Node) receivePages(f replicaset.Fetch) (store.Checkpoint, *store.Machin
 	if err != nil {
 		return store.Checkpoint{}, nil, err
 	}
-	between := n.transferPause(f.Urgent)
+	between := transferPause(f.Urgent, n.newFetchPacer(f))
 	var in io.Reader = pacedReader{source.in, between}
 	if f.Group != shardmap.Catalog {
 		in = boundedReader{in, func() replicaset.MemoryUse { return replicaset.MemoryUse{Used: n.pool.Used(), Budget: budget} }}
@@ -201,7 +210,7 @@ func (n *Node) serveCheckpoint(conn net.Conn, request []byte) (sent bool) {
 	if r.Err() != nil || !hasOne || !urgent && socket.LimitUnconfirmedBytes(conn, transferWindow) != nil {
 		return false
 	}
-	out := bufio.NewWriterSize(pacedWriter{transfer{conn}, n.transferPause(urgent)}, pause.PieceBytes)
+	out := bufio.NewWriterSize(pacedWriter{transfer{conn}, transferPause(urgent, n.newMovePacer())}, pause.PieceBytes)
 	return n.sendCheckpoint(group, out, nil) == nil && out.Flush() == nil
 }
 

@@ -16,6 +16,9 @@ const (
 	// MoveShare is the part of a core that all transfers of copies get together for each two cores of their node, however late checks
 	// are. The logs that are sent from disk get as much of one. So a lost copy is rebuilt, and a new node ends an overload.
 	MoveShare = 0.05
+	// CatchUpShare is the part of each core for applying the backlogs of a node's copies, and for loading the shards that it should lead.
+	// New entries take a fifth of a busy node's time, so with less a copy might never catch up.
+	CatchUpShare = 0.3
 	// Other bulk work gets BulkShare for each goroutine, or UpkeepShare if it must keep up with the log.
 	BulkShare, UpkeepShare = 0.1, 0.5
 	// Bulk work insists on its share once it has lost bulkPatience beyond that. A burst of checks is shorter.
