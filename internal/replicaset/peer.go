@@ -43,7 +43,7 @@ type peer struct {
 	supports []Support
 	// behindAt is when it last restarted, was heard again after a silence, or reported a backlog.
 	behindAt replica.Instant
-	// reconnectedBy is reconnectTime after its present process was last heard again after a silence, or settleTime after it was first heard.
+	// reconnectedBy is reconnectTime after its present process was last heard again after a silence, or settleTime after it was first heard or has stalled.
 	reconnectedBy replica.Instant
 	clock         clockSample
 	slew          slewWatch
@@ -223,9 +223,11 @@ func (h *Host) Receive(f *Frame) {
 	if !h.alive(p) {
 		h.tickAt, p.behindAt = h.now.Mono, h.now.Mono
 	}
-	if p.heardAt != 0 && !h.alive(p) || p.suspicion.isLost && !p.suspicion.restarted {
+	if p.heardAt != 0 && !h.alive(p) {
 		p.isReturning = true
 		p.reconnectedBy = h.now.Mono + reconnectTime + time.Duration(h.config.Rand.Int64N(int64(reconnectSpread)))
+	} else if p.suspicion.isLost && !p.suspicion.restarted { // its clients keep their connections through so short a stall
+		p.isReturning, p.reconnectedBy = true, max(p.reconnectedBy, h.now.Mono+settleTime)
 	}
 	p.noteGap(h.now.Mono, f)
 	h.reviewSuspicion(p, f)

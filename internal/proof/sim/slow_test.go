@@ -146,6 +146,16 @@ func TestOneLongStallUnderLoadCostsAnElectionAndAHandover(t *testing.T) {
 	})
 }
 
+func TestANodeLeadsAgainSoonAfterAStall(t *testing.T) {
+	tell(t, nearby.with(func(s *shape) { s.shards = 3 }), func(s *story) {
+		s.warmUp()
+		s.run(4 * time.Second) // the handovers of the start have their rest
+		s.pauseFor(250*time.Millisecond, s.n1)
+		s.until("the election", func() bool { return s.shardsLedBy(s.n1) == 0 })
+		s.expect(s.runUntil(2*time.Second, func() bool { return s.shardsLedBy(s.n1) == 1 }), "n1 leads nothing")
+	})
+}
+
 // Several late heartbeats in a row are then likely, and long averages have yet to rise.
 func TestNoPrimaryMovesAsAllBecomeBusy(t *testing.T) {
 	tellTimes(t, nearby.with(func(s *shape) { s.shards = 3 }), 200, func(s *story) {
