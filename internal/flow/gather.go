@@ -204,6 +204,9 @@ func (g *Gatherer[R]) AdmitWaiting(now Instant, applying ApplyBacklog) (expired 
 	return expired
 }
 
+// IsSaturated reports whether the node has lately been offered more writes than it could apply.
+func (g *Gatherer[R]) IsSaturated(now Instant) bool { return now < g.backlog.saturatedUntil }
+
 // DelaysLive reports whether the node has live writes, and is too far behind with applying to answer them by their deadlines.
 func (g *Gatherer[R]) DelaysLive(now Instant, applying ApplyBacklog) bool {
 	return now < g.backlog.liveUntil && applying.Lag > NodeDeadline

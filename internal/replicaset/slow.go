@@ -85,8 +85,15 @@ func (h *Host) extendSlowPeriod(cause replica.Slowness) {
 	}
 }
 
+// NoteOverloaded is called while the node has more work than it can do. Until that has paused for settleTime, it takes no shard from a
+// node that is merely late.
+func (h *Host) NoteOverloaded() { h.overloadedUntil = h.now.Mono + settleTime }
+
 // countVacancies returns the Vacancies of this node's heartbeats. It may lead twice its share, which is a third of its copies.
 func (h *Host) countVacancies() uint64 {
+	if h.now.Mono < h.overloadedUntil {
+		return 0
+	}
 	copies, led := 0, 0
 	for _, g := range h.groups {
 		if g.id != shardmap.Catalog && g.view != nil {
@@ -110,7 +117,7 @@ func (p *peer) noteVacancies(now replica.Instant, vacancies uint64) {
 	}
 }
 
-// isLaden reports whether a peer has collected so many shards that this node, which is merely late, would only make it late too.
+// isLaden reports whether a peer is overloaded, or has collected so many shards that this node, which is merely late, would only make it late too.
 func (h *Host) isLaden(id shardmap.NodeID) bool {
 	i, known := h.findPeer(id)
 	return known && h.peers[i].lastAt != 0 && h.peers[i].vacancies == 0 && h.slowness() == replica.AnswersLate

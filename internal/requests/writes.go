@@ -262,6 +262,9 @@ func (s *Server) proposeRound(h *replicaset.Host, now flow.Instant, applying flo
 	q.reported = s.waiting(now)
 	q.checkEvents.Store(math.Float64bits(q.gatherer.CheckEvents(now)))
 	delaysLive := q.gatherer.DelaysLive(now, applying)
+	if q.gatherer.IsSaturated(now) || s.cutsOrdinaryChecks(now) {
+		h.NoteOverloaded()
+	}
 	q.mu.Unlock()
 	if applying.Behind() {
 		q.lagsUntil.Store(int64(now + flow.RoundInterval))

@@ -109,6 +109,25 @@ func TestANodeCollectsAtMostTwiceItsShareFromLateOnes(t *testing.T) {
 	})
 }
 
+func TestALateNodeKeepsItsShardsWhileItsPeersAreOverloaded(t *testing.T) {
+	skipIfShort(t)
+	tellOnce(t, oneCore.with(func(s *shape) { s.alsoOverTCP = false }), func(s *story) {
+		s.run(6 * time.Second) // the handovers of the start have their rest
+		v, share := s.startService(20), s.shardsLedBy(s.n1)
+		v.offer(2.2, 0.1)
+		s.run(time.Second)
+		end := s.network.delay(5*time.Millisecond, s.network.around(s.n1.id, true, false)...)
+		s.until("n1's slowness", func() bool { return s.slowness(s.n1) != "" })
+		s.run(time.Second / 2)
+		s.expect(s.shardsLedBy(s.n1) == share, "n1 leads %d of its %d shards", s.shardsLedBy(s.n1), share)
+		v.offer(0.1, 0.1)
+		s.expectToLeadNothing(s.n1, 5*time.Second)
+		v.offer(0, 0)
+		end()
+		s.endProbation(s.n1)
+	})
+}
+
 func TestASecondaryOnProbationIsAskedBeforeOneThatIsStillSlow(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		l := s.newClient()
