@@ -1,6 +1,6 @@
 # The claims of recent batches
 
-**Decision.** A shard appends its claims to blocks of the node's pool. It builds a hash index over them only when a resent batch needs one.
+**Decision.** A shard appends its claims to blocks of the node's pool. A search for a resent batch scans them from the newest, and the shard builds a hash index only once such scans have cost as much. Only the copy that replies searches.
 
 ## The problem
 
@@ -44,3 +44,8 @@ Only the chosen one was built.
 - The claims now count toward the memory budget and `lately_memory_used_bytes`. They used to take several times as much outside both.
 - A quiet shard keeps its last few blocks, which could pin the pool's highest chunks. So a sweep ends by moving them.
 - The first search of a full generation holds its loop for 2 ms. That takes 17,000 updates a second on one shard. If it shows in a tail, index a bounded number in each search and scan the rest.
+
+## It showed after failovers
+
+A failover brings a few resent batches to every shard of the lost node, and both other copies of each indexed all their claims at once. [That cost a trace's 1,600 checks](returns-shard-by-shard.md#what-the-bad-checks-waited-for).
+Indexing a bounded number in each search would only have spread the same work. Scanning first takes a generation's first search from about 2,100 µs to 136 for 262,144 claims, and from 80 to 5 for 12,000. The earlier figures are those above, of another run.

@@ -1,6 +1,6 @@
 # Own shards first
 
-**Decision.** A returning node catches up first on the third of its copies that it should lead, and takes those shards back while the rest is still behind. A follower is also offered no checkpoint that it would have to replace at once.
+**Decision.** A returning node catches up first on the third of its copies that it should lead, and takes those shards back while the rest is still behind, [now one by one](returns-shard-by-shard.md). A follower is also offered no checkpoint that it would have to replace at once.
 [At the real size](#at-the-real-size), a node with a new disk leads again after about 3 s in place of 8 to 14. On a quiet machine that row had 1,300 to 2,000 bad checks, against 3,100 and 5,500. **It still misses 99.9%,** and its last copy typically comes after 12 s in place of 7.
 
 ## The problem

@@ -1,7 +1,7 @@
 # Pacing copies by late answers
 
 **Decision.** Bulk work starts at a floor, doubles its share of a core every half second, and halves it after each 10 ms in which an answer has spent over 4 ms on its node, beyond the round trip to a secondary ([bulkpace.go](../internal/flow/bulkpace.go)).
-All of a node's transfers share one floor, a twentieth of a core for each two. That replaces the limit of 75% of the cores in [bulk work](bulk-work.md). A returning node leads nothing until [its own shards](own-shards-first.md) have caught up, and is ready only once it has all its copies and leads again.
+All of a node's transfers share one floor, a twentieth of a core for each two. That replaces the limit of 75% of the cores in [bulk work](bulk-work.md). A returning node catches up on [its own shards](own-shards-first.md) first, with [a higher floor](returns-shard-by-shard.md), and is ready only once it has all its copies and leads again.
 
 ## The problem
 
