@@ -109,7 +109,7 @@ func (n *Node) describe(c replicaset.CopyStatus) admin.CopyReport {
 		Shard: c.Group, Epoch: uint64(c.Epoch), Leads: c.Leads, Serving: n.Leads(c.Group), Trusted: c.Trusted, Voters: c.Voters,
 		EndEpoch: uint64(c.End.Epoch), EndIndex: uint64(c.End.Index), Applied: uint64(c.Applied),
 		Stamp: c.LastStamp, StampAhead: c.StampAhead, Wait: string(c.Wait), WaitsFor: c.WaitsFor, Damaged: c.Damaged,
-		PanicsAt: uint64(c.PanicsAt),
+		PanicsAt: uint64(c.PanicsAt), HasAnnex: c.AnnexEnd.Index != 0,
 	}
 }
 

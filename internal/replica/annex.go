@@ -124,7 +124,10 @@ func (c *Copy) onRelay(m *Message) {
 	}
 	// The annex may be of an earlier epoch, so it says nothing of this one's primary. Any votes were for another log.
 	c.matched, c.election.polls, c.election.votes = 0, nil, nil
-	c.send(m.From, &Message{Kind: RelayReply, End: c.log.end(), Commit: shared.Index})
+	// An annex may be gigabytes, and none of it is applied before the election. So it comes at the disk's pace, and doesn't stay in memory.
+	c.log.evict(c.stored)
+	c.relayingUntil = c.env.Now() + stallLimit
+	c.sendDurable(m.From, &Message{Kind: RelayReply, End: c.log.end(), Commit: shared.Index})
 }
 
 func (c *Copy) onRelayReply(m *Message) {

@@ -94,3 +94,15 @@ func TestATailExchangeCommitsWhole(t *testing.T) {
 		t.Errorf("the commit is %d, and whole up to %d", c.commit, c.wholeCommit)
 	}
 }
+
+func TestARelayedAnnexDoesNotStayInMemory(t *testing.T) {
+	c, _ := newVoter()
+	for range 10 {
+		entry := Entry{Position: Position{1, c.log.last() + 1}, Data: []byte("commands")}
+		c.Step(&Message{Kind: Relay, From: 2, Epoch: 1, Prev: c.log.end(), Entries: []Entry{entry}, End: Position{1, 99}})
+		c.stored = c.log.last()
+	}
+	if c.log.last() != 15 || len(c.log.cached) > 1 || c.Stuck() != nil {
+		t.Errorf("the log ends at %d, and has %d entries in memory, and %d to be read back", c.log.last(), len(c.log.cached), len(c.Stuck()))
+	}
+}

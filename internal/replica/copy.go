@@ -31,8 +31,9 @@ type Copy struct {
 	unstored bool
 	// wholeCommit <= commit is an index that is known to be committed without any annex.
 	wholeCommit Index
-	// annex is nil unless the copy has acknowledged entries that its log has yet to reach. It is offered to no peer before relayingUntil.
-	annex         *Log
+	// annex is nil unless the copy has acknowledged entries that its log has yet to reach.
+	annex *Log
+	// relayingUntil is shortly after the copy has last sent or taken a part of an annex.
 	relayingUntil Instant
 
 	// primary is this epoch's primary, if it is known and hasn't released the epoch.

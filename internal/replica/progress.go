@@ -66,9 +66,13 @@ func (c *Copy) entryAfter(i Index) (at Address, stamp int64, ok bool) {
 }
 
 // Stuck returns the entries after the checkpoint if none of them is committed,
-// so that no new checkpoint can free the write-ahead log of them.
+// so that no new checkpoint can free the write-ahead log of them. It leaves a relayed
+// annex out, which is about to commit, and may be too large for the memory.
 func (c *Copy) Stuck() []Entry {
 	if c.commit > c.checkpoint || c.stored < c.log.last() {
+		return nil
+	}
+	if c.env.Now() < c.relayingUntil || c.log.weight(c.checkpoint, c.log.last()) > maxStuckBytes {
 		return nil
 	}
 	return c.log.appendEntries(nil, c.checkpoint, c.log.last(), math.MaxUint64)

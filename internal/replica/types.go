@@ -271,6 +271,8 @@ const (
 	maxInflightBytes = 1 << 20
 	// nearBytes is a backlog that takes a few milliseconds to clear.
 	nearBytes = 256 << 10
+	// maxStuckBytes is more than a primary leaves uncommitted.
+	maxStuckBytes = 64 << 20
 )
 
 // maxLevelReads is how many entries a tail exchange (quorum.go) may read back from disk.

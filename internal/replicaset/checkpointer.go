@@ -270,7 +270,7 @@ func (h *Host) trim() {
 // unpin moves uncommitted entries to the log's end. A group that has lost its majority would otherwise keep the node's shared log
 // from being trimmed.
 func (h *Host) unpin(g *group) {
-	if h.now.Mono < g.unpinAt {
+	if h.now.Mono < g.unpinAt || h.diskBacklogged() {
 		return
 	}
 	entries := g.copy.Stuck()

@@ -76,6 +76,8 @@ type CopyReport struct {
 	EndEpoch uint64 `json:"end_epoch"`
 	EndIndex uint64 `json:"end_index"`
 	Applied  uint64 `json:"applied"`
+	// HasAnnex says that the copy has acknowledged later entries while it catches up.
+	HasAnnex bool `json:"has_annex,omitempty"`
 	// Schema is the version that the copy has applied.
 	Schema uint32 `json:"schema"`
 	// OldestSchema is the oldest version whose checks the copy still takes. Earlier releases leave it out.

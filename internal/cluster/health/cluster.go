@@ -27,7 +27,7 @@ func (s *Survey) Status() *admin.Status {
 		// A group that waits needs every copy that it has left.
 		if working := g.working(); g.primary == nil || !g.isMajority(len(working)-1) {
 			for _, node := range g.voters {
-				if g.primary == nil || slices.Contains(working, node) {
+				if g.primary == nil || slices.Contains(working, node) || g.needsLaggard(node) {
 					needed[node] = append(needed[node], id)
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/placement"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
 )
 
 // group is what the survey shows of one shard or of the catalog.
@@ -69,6 +70,27 @@ func (g *group) working() []shardmap.NodeID {
 	return g.votersThat(func(id shardmap.NodeID, c *admin.CopyReport) bool {
 		return c != nil && c.Trusted && c.Wait == "" && g.answers[id].canServe() && (!g.answers[id].Outgrown || c.Leads || g.id == shardmap.Catalog)
 	})
+}
+
+// needsLaggard reports whether commits depend on a voter that is still catching up. Another such voter is no substitute for one with an
+// annex, since no annex can begin after entries that are only in this one's.
+func (g *group) needsLaggard(node shardmap.NodeID) bool {
+	c := g.copyOn(node)
+	if c == nil || !c.Trusted || g.isMajority(len(g.working())) {
+		return false
+	}
+	return c.HasAnnex || !g.isMajority(len(g.voters)-len(g.absent())-1)
+}
+
+// awaitedLoads gives the voters that are loading a checkpoint and have no annex, if the primary has entries that can't commit without one of them.
+func (g *group) awaitedLoads() []shardmap.NodeID {
+	loading := g.votersThat(func(_ shardmap.NodeID, c *admin.CopyReport) bool {
+		return c != nil && c.Wait == string(replica.WaitForPages) && !c.HasAnnex
+	})
+	if g.primary.Applied == g.primary.EndIndex || g.isMajority(len(g.voters)-len(g.absent())-len(loading)) {
+		return nil
+	}
+	return loading
 }
 
 // brokenLinkWithout names the ends of a broken link, if such links keep each of the other working voters from a majority.

@@ -68,6 +68,16 @@ func TestVerdicts(t *testing.T) {
 			admin.Degraded, "n2 is catching up", "n1 n3", "",
 		},
 		{
+			"both catch up, one with an annex", func(s scene) {
+				s.copyOn(2).Wait, s.copyOn(3).Wait, s.copyOn(3).HasAnnex = string(replica.WaitForPages), string(replica.WaitForPages), true
+			},
+			admin.Degraded, "are catching up", "n1 n3", "",
+		},
+		{
+			"the only secondary loads, and has no annex", func(s scene) { s.silence(3); s.copyOn(2).Wait = string(replica.WaitForPages) },
+			admin.Waiting, "writes are refused: n2 has yet to catch up", "n1 n2", "",
+		},
+		{
 			"only one copy trusts its clock", func(s scene) { s.answers[1].ClockInDoubt, s.answers[2].ClockInDoubt = true, true },
 			admin.Healthy, "", "n1", "",
 		},
@@ -134,7 +144,7 @@ func TestVerdicts(t *testing.T) {
 				s.copyOn(2).Wait, s.copyOn(2).Settling = string(replica.WaitForCatchUp), true
 				s.silence(3)
 			},
-			admin.Degraded, "n3 doesn't answer", "n1", "",
+			admin.Degraded, "n3 doesn't answer", "n1 n2", "",
 		},
 		{
 			"a handover", func(s scene) { s.copyOn(1).Serving, s.copyOn(2).Settling = false, true },

@@ -104,6 +104,9 @@ func (g *group) whyNoWrites() []string {
 	if g.isMajority(len(fullDisks)) {
 		causes = append(causes, g.clause(fullDisks, "has a full disk", "have full disks")...)
 	}
+	if causes == nil {
+		return g.clause(g.awaitedLoads(), "has yet to catch up", "have yet to catch up")
+	}
 	return causes
 }
 

@@ -55,7 +55,7 @@ var scenarios = []struct {
 	{"annexes with two changes", true, four(Bounds{Epochs: 1, Entries: 4, Changes: 2, Annexes: everyCopy})},
 	{"annexes with a swap", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, Replaced: thePrimary | aSecondary, Annexes: everyCopy})},
 	{"annexes with two voters", true, three(Bounds{Fewest: 2, Epochs: 2, Entries: 4, Changes: 2, Annexes: everyCopy})},
-	{"annexes among five voters", true, Bounds{Nodes: 5, Voters: 5, Epochs: 2, Entries: 3, Annexes: aSecondary}},
+	{"annexes among five voters", true, Bounds{Nodes: 5, Voters: 5, Epochs: 1, Entries: 3, Annexes: everyCopy}},
 	{"more elections", true, three(Bounds{Epochs: 4, Entries: 4, Crashes: 1})},
 	{"elections with a delay", true, three(Bounds{Epochs: 3, Entries: 3, Crashes: 1, Delays: 1})},
 	{"hasty elections with a delay", true, three(Bounds{Epochs: 2, Entries: 3, Crashes: 1, Delays: 1, Hasty: true})},
