@@ -33,6 +33,9 @@ type catchUp struct {
 	pace                      flow.BulkPace
 	checks                    flow.CheckDelays
 	sharesCores               bool
+	// bytesToLoad is what the node's own copies had yet to add to its disk at measuredAt.
+	bytesToLoad int64
+	measuredAt  replica.Instant
 }
 
 // SlowCatchUp takes what the node knows of its checks.

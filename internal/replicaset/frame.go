@@ -186,7 +186,7 @@ func (b *Heartbeat) append(dst []byte) []byte {
 		dst = varint.Append(dst, uint64(len(b.Sizes)))
 	}
 	for _, s := range b.Sizes {
-		dst = varint.Append(dst, uint64(s.Group), uint64(s.Bytes), uint64(s.At))
+		dst = varint.Append(dst, uint64(s.Group), uint64(s.Bytes), uint64(s.DataBytes), uint64(s.At))
 	}
 	return dst
 }
@@ -235,7 +235,7 @@ func readHeartbeat(r *varint.Reader) *Heartbeat {
 	}
 	if hasSizes {
 		for range r.Count() {
-			b.Sizes = append(b.Sizes, CopySize{replica.ReadGroup(r), int64(r.Uvarint()), replica.Index(r.Uvarint())})
+			b.Sizes = append(b.Sizes, CopySize{replica.ReadGroup(r), int64(r.Uvarint()), int64(r.Uvarint()), replica.Index(r.Uvarint())})
 		}
 	}
 	return b

@@ -28,7 +28,7 @@ func fullFrame() *Frame {
 			Nonce: 4, SentAt: 5, WallMs: 6, EchoNonce: 7, EchoAt: 8, Held: 9, Supports: []Support{{10, 11}},
 			Claims:     []replica.Claim{{Group: shardmap.Catalog, Epoch: 12, Applied: 13, Commit: 14, Leased: true}},
 			Backlogs:   []Backlog{{Group: 5, Bytes: 41, Takes: 42}, {Group: 6, IsStopped: true}},
-			Sizes:      []CopySize{{7, 43, 44}},
+			Sizes:      []CopySize{{7, 43, 45, 44}},
 			MapVersion: 15, Yours: 16, Room: Room{Memory: pressure.Severe, DiskFull: true, IsOutgrown: true}, Needed: true, Fit: true, OwnCaughtUp: true, FindsYouSlow: true, WantsProbes: true, Vacancies: 40, Holder: 39,
 		},
 		Owed: []owed.Message{{Group: 3, Debts: []byte("debts"), Settled: []uint64{1 << 63, 7}}},

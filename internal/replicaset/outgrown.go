@@ -36,10 +36,11 @@ type MemoryUse struct {
 // Overflows reports whether the node has taken more than shards would have let it.
 func (m MemoryUse) Overflows() bool { return m.Used > m.Budget+m.Margin }
 
-// CopySize is what a primary tells an outgrown node, from RulesV8 on.
+// CopySize is what a primary tells a node that is outgrown or behind, from RulesV8 on.
 type CopySize struct {
 	Group shardmap.ShardID
-	Bytes int64
+	// Bytes are in memory, and DataBytes in data files.
+	Bytes, DataBytes int64
 	// At is the index that the primary has applied.
 	At replica.Index
 }
@@ -100,11 +101,12 @@ func (h *Host) primarySize(g *group) (size CopySize, isKnown bool) {
 }
 
 func (h *Host) sizesFor(p *peer, claims []replica.Claim) (sizes []CopySize) {
-	if !p.last.Room.IsOutgrown || h.shards.Rules < codec.RulesV8 {
+	if p.last.CaughtUp && !p.last.Room.IsOutgrown || h.shards.Rules < codec.RulesV8 {
 		return nil
 	}
 	for _, claim := range claims {
-		sizes = append(sizes, CopySize{claim.Group, h.group(claim.Group).machine.Bytes(), claim.Applied})
+		m := h.group(claim.Group).machine
+		sizes = append(sizes, CopySize{claim.Group, m.Bytes(), m.DataBytes(), claim.Applied})
 	}
 	return sizes
 }

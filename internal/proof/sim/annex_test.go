@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/replicaset"
@@ -185,6 +186,26 @@ func TestAnAnnexLeavesRoomOnTheDisk(t *testing.T) {
 	})
 }
 
+func TestAnAnnexLeavesRoomForTheStateThatIsToCome(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	tellOnce(t, crowded.with(func(s *shape) { s.shards, s.logTail, s.segmentBytes = 12, 256<<10, 16<<10 }), func(s *story) {
+		s.n3.kill()
+		s.fill()
+		state := s.n2.process.stateBytes()
+		release := s.n3.holdUpLoads()
+		s.n3.start()
+		s.n3.disk.SetFree(2 * state)
+		s.saveWithAnnex()
+		s.oracle.refusesForLong, s.probes.bulky = true, 0.15
+		s.probes.start(5 * time.Millisecond)
+		s.run(15 * time.Second)
+		s.probes.gap, s.probes.bulky = 0, 0
+		s.expect(s.n3.process.store.Space().Free > state, "the annex has left %d bytes for %d", s.n3.process.store.Space().Free, state)
+		release()
+		s.save()
+	})
+}
+
 func TestUnderRules7NoCopyHasAnAnnex(t *testing.T) {
 	tell(t, shortTail.with(func(s *shape) { s.oldRules = codec.RulesV7 }), func(s *story) {
 		s.watch(func(f *replicaset.Frame) {
@@ -212,4 +233,17 @@ func TestAShardIsLedBesideAnOutgrownNodeThatCannotLoad(t *testing.T) {
 		}
 		s.n3.stateBudget = 0
 	})
+}
+
+func TestKnownACopyWithAnAnnexTakesNoReceipt(t *testing.T) {
+	waits := false
+	tellOnce(t, shortTail, func(s *story) {
+		s.beginEndlessLoad()
+		s.saveWithAnnex()
+		s.stopCleanly(s.n2)
+		s.n2.cutPower()
+		s.n2.start()
+		waits = !s.runUntil(refusalLimit, func() bool { return s.state(s.n2).Trusted })
+	})
+	knownbug.Expect(t, "journal/bugs/a-copy-that-is-behind-takes-no-receipt.md", waits, "n2 waits for n1 after a clean stop")
 }
