@@ -106,3 +106,13 @@ func TestARelayedAnnexDoesNotStayInMemory(t *testing.T) {
 		t.Errorf("the log ends at %d, and has %d entries in memory, and %d to be read back", c.log.last(), len(c.log.cached), len(c.Stuck()))
 	}
 }
+
+func TestAPrimaryLooksForAnAnnexThatBeganBeforeItsLog(t *testing.T) {
+	c, env := newVoter()
+	c.promote(c.Membership(), nil)
+	c.lead.follower(2).annex = annexStream{isOn: true, sent: 6}
+	c.Step(&Message{Kind: AnnexAck, From: 2, Epoch: 1, Trust: Trusted, Refused: true, Prev: c.log.end(), End: Position{1, 3}})
+	if len(env.sent) != 1 || env.sent[0].Prev.Index != 5 || env.sent[0].IsWhole {
+		t.Errorf("the primary sent %+v", env.sent)
+	}
+}

@@ -68,7 +68,7 @@ func (c *Copy) onAnnexAck(m *Message) {
 			return
 		}
 		a.isFound = false
-		if from := min(max(m.End.Index, c.wholeCommit), c.log.last()); from >= c.log.base && from != m.Prev.Index {
+		if from := min(max(m.End.Index, c.wholeCommit, c.log.base), c.log.last()); from != m.Prev.Index {
 			a.sent = from
 			c.sendToAnnex(f, 0)
 		}
