@@ -80,6 +80,20 @@ Each left one node idle for 3 to 7 s beside two overloaded ones, which explains 
 The price of the first is that a node which stalls again is sooner in the way. A shard still goes to the same node at most once in 5 s. The price of the second is that a bad link keeps its primaries while all its peers are overloaded.
 [The older patch](handovers-in-a-sale.md#the-patches) judged by CPU time, and would have kept them from 75% on.
 
+## With all changes
+
+This is one run of f3d91afe, with whole absences. It has other changes too, which took a node from about 135 to 120% of a core, so it doesn't show these changes' own gain. The first column is one run of a62ed3f7, which had only its two troubles.
+
+| trouble | good at a62ed3f7, % | good, % | lasted, s | bad checks | of those, in the failover's second | from a return until the node leads all, without seconds in which the load collected |
+| --- | --- | --- | --- | --- | --- | --- |
+| `rolling-restart` | 98.07 | 99.97 | 6 | 125 | | about 20 |
+| `new-disk` | 99.50 | 99.25 | 5 | 2,326 | 2,275 | 11 |
+| `kill` | | 99.56 | 21 | 5,796 | 1,154 | about 10 |
+| `lost-zone` | | 99.88 | 28 | 2,362 | 1,190 | 1,010, of which 950 as its callers began |
+| `cut` | | 99.80 | 22 | 2,771 | 1,425 | about 220 |
+
+The load's collections cost the `kill` 4,400. **A return itself is now cheap, and the failover and the collections are what is left.**
+
 ## Not built
 
 | option | why not |
