@@ -39,16 +39,39 @@ Only the last was built.
 | An annex that is joined to the log after the load. | It saves the second sending, which is a few percent of the bytes. It needs a record that splices two logs, and fresh checkpoints again. |
 | **An annex that is only ever dropped, or relayed.** | To all other code the copy is merely behind. |
 
+## Measured
+
+Three nodes shared 6 cores of an Intel Xeon (family 6, model 207), with 3,000 checks and 20,000 events a second. Each cell is one run. n3 returns as n1 is killed.
+
+| what n3 lacks | longest write, a62ed3f7 | with annexes | failed checks, a62ed3f7 | with annexes | n3 was ready after, a62ed3f7 | with annexes |
+| --- | --- | --- | --- | --- | --- | --- |
+| all of 20 million accounts, 0.9 GB | 3.7 s | **0.96 s** | 3,029 | 0 | 5 s | not timed |
+| all of 80 million, 3.4 GB | over 13.9 s, its p99; 12 events failed | **1.01 s** | 24,528 | 0 | 18 s | 19 s |
+| 1.5 GB of log | 4.4 s | **0.40 s** | 2,060 | 0 | 5 s | 4 s |
+
+    lately bench --scenario all-state-lagging --accounts 80000000 --history 1 --checks-per-s 3000 --warmup 2s --ramp 1s --duration 35s
+    lately bench --scenario long-tail-lagging --callers bulk --processes 3 --tail-mb 1500 --fill-checks-per-s 80000 --checks-per-s 3000 --warmup 2s --duration 20s
+
+The runs with 80 million didn't wait for the nodes to pack their memory. **5 and 20 GB were not run,** for lack of disk and time. The simulator's loads never end, which stands for any size.
+On real processes, n3's checkpoints were also made to fail. Writes resumed within 0.3 s of n1's kill and of n3's restart. n2 was then killed and n1 started, and it had every event about a second later.
+
+The model holds in 17 scenarios with annexes, of up to 20 million states. Five that were larger didn't finish: a change of voters or a swap with two epochs and four entries, two changes with five entries, three reboots, and an election among five voters.
+The simulator passed 7,500 seeds with long loads.
+
 ## Wrong guesses
 
 - **That any committed entry would do as a base.** The first rule's story shows why not. So a new primary must already know of such an entry, and it can't learn of one once n1 is dead.
 - **That only primaries commit.** One of the first 1,200 seeds with long loads stopped: a stand-in had committed an entry by a tail exchange, and trimmed its log past the last flagged commit. Such a commit is in two logs, and now counts.
 - **That a committed entry is on a majority.** The model's new check failed with no annex at all: while four voters become three, two may commit. What holds is that every majority has a copy with the entry.
+- **That a relay is like any append.** An independent tester found the rest of these within 20 minutes. Relayed entries are uncommitted, and so [stayed in memory](bugs/a-relayed-annex-fills-the-heap.md).
+- **That a third of the disk is enough for the load.** [The state may need more](bugs/an-annex-leaves-no-room-for-the-load.md).
+- **That the status needed no change.** It called the node that made every commit [safe to stop](bugs/a-needed-annex-is-safe-to-stop.md).
 
 ## What it costs, and what it leaves
 
-- The copy's node trims no log while it has an annex. An annex stops growing once the log has two thirds of the disk's room, or 8 GiB, and writes then wait for the load as they used to.
-  A disk that the state alone nearly fills may so have too little room for the last checkpoints, until n1 is back.
+- The copy's node trims no log while it has an annex. An annex stops growing at 8 GiB, or half of the room that the checkpoints to come will leave, and writes then wait for the load as they used to.
 - Writes still wait for the load under rules 7, if the failure comes between logging a change of voters and committing it, or if n2 has restarted and not heard from a primary since.
+- If n1 returns and has to load too, it can't take n3's place, since no annex may begin after entries that are only in another. Allowing that needs chains of annexes, and a copy that relays to itself.
+- A copy with an annex [takes no receipt](bugs/a-copy-that-is-behind-takes-no-receipt.md).
 - A copy whose machine has rebooted, or whose disk is new, gets no annex. It must catch up before it counts, so that is still [a second failure](../docs/guarantees-in-detail.md#when-a-shard-waits).
 - `lately recover` with n3 alone drops the annex, since it has no state to apply it to. Those events lie within the loss that it marks.
