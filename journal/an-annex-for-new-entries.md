@@ -61,6 +61,7 @@ The simulator passed 7,500 seeds with long loads.
 ## Wrong guesses
 
 - **That any committed entry would do as a base.** The first rule's story shows why not. So a new primary must already know of such an entry, and it can't learn of one once n1 is dead.
+- **That the successor always knows of one.** It forgets in a restart, and a random story on real processes then stalled. The copy that is behind has heard the flags too, and now tells it.
 - **That only primaries commit.** One of the first 1,200 seeds with long loads stopped: a stand-in had committed an entry by a tail exchange, and trimmed its log past the last flagged commit. Such a commit is in two logs, and now counts.
 - **That a committed entry is on a majority.** The model's new check failed with no annex at all: while four voters become three, two may commit. What holds is that every majority has a copy with the entry.
 - **That a relay is like any append.** An independent tester found the rest of these within 20 minutes. Relayed entries are uncommitted, and so [stayed in memory](bugs/a-relayed-annex-fills-the-heap.md).
@@ -70,7 +71,7 @@ The simulator passed 7,500 seeds with long loads.
 ## What it costs, and what it leaves
 
 - The copy's node trims no log while it has an annex. An annex stops growing at 8 GiB, or half of the room that the checkpoints to come will leave, and writes then wait for the load as they used to.
-- Writes still wait for the load under rules 7, if the failure comes between logging a change of voters and committing it, or if n2 has restarted and not heard from a primary since.
+- Writes still wait for the load under rules 7, if the failure comes between logging a change of voters and committing it, or if both copies that are up have restarted, and not heard from a primary since.
 - If n1 returns and has to load too, it can't take n3's place, since no annex may begin after entries that are only in another. Allowing that needs chains of annexes, and a copy that relays to itself.
 - A copy with an annex [takes no receipt](bugs/a-copy-that-is-behind-takes-no-receipt.md).
 - A copy whose machine has rebooted, or whose disk is new, gets no annex. It must catch up before it counts, so that is still [a second failure](../docs/guarantees-in-detail.md#when-a-shard-waits).

@@ -72,12 +72,12 @@ func (c *Copy) refuseAnnex(m *Message) {
 	if m.Prev.Index > end.Index {
 		retryAt = end
 	}
-	c.send(m.From, &Message{Kind: AnnexAck, Refused: true, Prev: m.Prev, End: retryAt})
+	c.send(m.From, &Message{Kind: AnnexAck, Refused: true, Prev: m.Prev, End: retryAt, Commit: c.wholeCommit})
 }
 
 // learnWholeCommit takes this epoch's primary's word that the entries up to an index are committed without any annex.
 func (c *Copy) learnWholeCommit(i Index) {
-	c.wholeCommit = max(c.wholeCommit, min(i, c.commit))
+	c.wholeCommit = max(c.wholeCommit, i)
 	if c.annex != nil && i >= c.annex.last() {
 		c.dropAnnex()
 	}

@@ -68,6 +68,7 @@ func (c *Copy) onAnnexAck(m *Message) {
 			return
 		}
 		a.isFound = false
+		c.wholeCommit = max(c.wholeCommit, m.Commit) // a primary that has restarted knows of none
 		if from := min(max(m.End.Index, c.wholeCommit, c.log.base), c.log.last()); from != m.Prev.Index {
 			a.sent = from
 			c.sendToAnnex(f, 0)

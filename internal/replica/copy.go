@@ -29,7 +29,7 @@ type Copy struct {
 	checkpoint, applied, commit, stored Index
 	// unstored says that entries were saved since the last Stored note was queued.
 	unstored bool
-	// wholeCommit <= commit is an index that is known to be committed without any annex.
+	// wholeCommit is an index that is known to be committed in this branch without any annex. A secondary's log may not reach it.
 	wholeCommit Index
 	// annex is nil unless the copy has acknowledged entries that its log has yet to reach.
 	annex *Log
@@ -223,6 +223,9 @@ func (c *Copy) enter(b Ballot) {
 	c.primary, c.matched, c.pagesFrom, c.revocable = 0, 0, 0, revocableGrant{}
 	c.election.polls, c.election.votes, c.election.syncing = nil, nil, false
 	c.quorum.abandon()
+	if b.Epoch.Branch() != c.ballot.Epoch.Branch() {
+		c.wholeCommit = 0
+	}
 	b.Receipt = c.ballot.Receipt
 	c.ballot = b
 	c.env.SaveBallot(b)

@@ -47,7 +47,7 @@ const (
 	Pledge
 	// Annex carries Entries that follow Prev, for the receiver's annex. With IsWhole, one may begin after Prev. It needs RulesV8, as the next three do.
 	Annex
-	// AnnexAck is Ack for an annex.
+	// AnnexAck is Ack for an annex. If Refused, Commit is an index that is committed without any annex.
 	AnnexAck
 	// Relay carries Entries that follow Prev in the sender's annex, which ends at End.
 	Relay

@@ -56,6 +56,7 @@ func (r *run) onAnnexEntries(m message) {
 		r.say("%s begins an annex after %d", m.to, after)
 		*a = annex{m.log, after}
 	default:
+		r.reply(m, message{kind: annexAck, commit: c.wholeCommit})
 		return
 	}
 	r.sync(m.to)
@@ -64,6 +65,7 @@ func (r *run) onAnnexEntries(m message) {
 
 func (r *run) onAnnexAck(m message) {
 	if c := &r.copies[m.to]; c.role == primary {
+		c.wholeCommit = max(c.wholeCommit, m.commit)
 		c.annexMatch[m.from] = max(c.annexMatch[m.from], m.log.length)
 		r.advanceCommit(m.to)
 	}
@@ -101,7 +103,7 @@ func (r *run) commitWithAnnexes(p node) {
 func (r *run) learnWholeCommit(m message) {
 	c := &r.copies[m.to]
 	if m.flag {
-		c.wholeCommit = max(c.wholeCommit, min(m.commit, m.log.length))
+		c.wholeCommit = max(c.wholeCommit, m.commit)
 	}
 	if (m.flag || r.without(AnnexStaysUntilWhole)) && m.commit >= c.annex.log.length {
 		c.annex = annex{}

@@ -128,7 +128,7 @@ type replica struct {
 	log    log
 	trust  trust
 	commit uint8
-	// wholeCommit is an index up to which the log is known to be committed without any annex.
+	// wholeCommit is an index that is known to be committed without any annex. The log may not reach it.
 	wholeCommit uint8
 	annex       annex
 	// restored is seen only by the checker and the operator: the disk is old, and nothing shows it.

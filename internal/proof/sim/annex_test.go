@@ -140,6 +140,16 @@ func TestWritesGoOnAfterARestartDuringALoad(t *testing.T) {
 	})
 }
 
+func TestAPrimaryThatHasRestartedBeginsAnAnnex(t *testing.T) {
+	tell(t, shortTail, func(s *story) {
+		s.beginEndlessLoad()
+		s.run(time.Second)
+		s.n2.kill()
+		s.restart(s.n1)
+		s.save()
+	})
+}
+
 func TestAnAnnexOutlastsTheTrimOfItsFirstRecord(t *testing.T) {
 	tell(t, shortTail.with(func(s *shape) { s.checkpointAge = time.Second }), func(s *story) {
 		s.beginEndlessLoad()
