@@ -114,6 +114,8 @@ type Worked struct {
 	Loops int64
 	// NarrowAnswers counts the ordinary answers that have been confirmed only after NarrowAfter.
 	NarrowAnswers int64
+	// IsRelieved says that the node leads a hot shard, whose neighbours the planner has moved away.
+	IsRelieved bool
 }
 
 // NarrowAfter is how long a read may take on its node and at a peer, and still leave time to repair a lost packet.
@@ -359,11 +361,18 @@ func (l *CheckLimit) limitBots(i *interval) {
 // hotPrevails reports whether the hot ranks offer most of the reads, of which those with several hot keys count several times. If not, they
 // may well be a big merchant's or a gateway's, so the node cuts no more of them than it can't answer.
 func (l *CheckLimit) hotPrevails() bool {
-	first, all, hot := l.FirstRank(), 0.0, 0.0
+	first, all, hot, ofSale := l.FirstRank(), 0.0, 0.0, 0.0
 	for rank, offered := range l.offered {
 		if all += offered; Rank(rank) > first {
 			hot += offered * float64(max(Rank(rank).hotKeys()-first.hotKeys(), 1))
 		}
+		if Rank(rank).hotKeys() == first.hotKeys()+1 {
+			ofSale += offered
+		}
+	}
+	// A merchant is most of a node's reads once the others have made way for it. That makes it no bot, unless it is far too much for the node.
+	if l.worked.IsRelieved && all < 2*l.rateAt(1)*l.offeredIn {
+		hot -= ofSale
 	}
 	return hot > prevailingShare*all
 }

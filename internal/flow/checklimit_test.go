@@ -15,9 +15,9 @@ type queueModel struct {
 	random *rand.Rand
 	now    Instant
 	// Other work fills all idle time if isReplaying.
-	isReplaying       bool
-	worked, otherWork time.Duration
-	queue             []modelRead
+	isReplaying, isRelieved bool
+	worked, otherWork       time.Duration
+	queue                   []modelRead
 	// Unless narrowAbove is zero, a tenth of the ordinary answers are narrow while the recent load is above it.
 	narrowAbove, recentLoad float64
 	narrow                  int64
@@ -70,7 +70,7 @@ func (m *queueModel) run(d time.Duration, stalled bool, loads ...float64) (tally
 		if r.rank == 0 && m.narrowAbove > 0 && m.recentLoad > m.narrowAbove && m.random.IntN(10) == 0 {
 			m.narrow++
 		}
-		m.limit.Add(m.now, &reads, Worked{All: m.worked + m.otherWork, Answering: m.worked, NarrowAnswers: m.narrow})
+		m.limit.Add(m.now, &reads, Worked{All: m.worked + m.otherWork, Answering: m.worked, NarrowAnswers: m.narrow, IsRelieved: m.isRelieved})
 		if IsLate(m.now-r.arrival, m.timeout) {
 			tally.late[r.rank]++
 		} else {
@@ -126,6 +126,24 @@ func TestANodeThatIsSlowerThanItSeemedSoonCutsEnough(t *testing.T) {
 	}
 	if late > 0 {
 		t.Errorf("at a quarter of its speed, %d reads were still late after 800 ms", late)
+	}
+}
+
+// Other nodes take three fifths of its core. That counts as its own time only while it has a queue, and so is taken off the core in mid-turn.
+func TestANodeOnASharedCoreDoesNotTakeIdleTimeForRoom(t *testing.T) {
+	m := newQueueModel(10 * ms)
+	late := 0
+	for i := range 4000 {
+		if len(m.queue) > 20 {
+			m.otherWork += 600 * time.Microsecond
+		}
+		m.run(600*time.Microsecond, true, 1.2)
+		if got := m.run(400*time.Microsecond, false, 1.2); i >= 2000 {
+			late += got.late[0]
+		}
+	}
+	if late > 0 {
+		t.Errorf("%d reads were late in the third and fourth seconds", late)
 	}
 }
 
@@ -204,6 +222,25 @@ func TestASaleIsServedWhileReadsDoNotQueueHoweverBusyItsNodeIs(t *testing.T) {
 	m.run(time.Second, false, 0.25, 0, 0.6)
 	if got := m.run(2*time.Second, false, 0.25, 0, 0.6); got.cut != [Ranks]int{} {
 		t.Errorf("%+v", got)
+	}
+}
+
+// The merchant is most of its node's reads, since its neighbours have moved away. Other work fills the idle time, so no cut would make the node less busy.
+func TestARelievedNodeCutsASaleOnlyByItsExcess(t *testing.T) {
+	m := newQueueModel(10 * ms)
+	m.isReplaying, m.isRelieved = true, true
+	m.run(time.Second, false, 0.15, 0, 0.5)
+	for range 10 {
+		m.run(5*ms, true, 0.15, 0, 0.5)
+		if got := m.run(200*ms, false, 0.15, 0, 0.5); got.cut != [Ranks]int{} {
+			t.Fatalf("after a stall, %+v", got)
+		}
+	}
+	for _, load := range []float64{1.2, 4} {
+		m.run(time.Second, false, 0.15, 0, load)
+		if got := m.run(time.Second, false, 0.15, 0, load); got.cut[0]+got.late[0] > 0 || got.answered[2] < modelCapacity/2 && load < 2 {
+			t.Errorf("with a sale of %v times the capacity, %+v", load, got)
+		}
 	}
 }
 

@@ -84,6 +84,7 @@ func (s *Server) Worked(turn flow.Worked, loops int64) {
 func (s *Server) workedSoFar() flow.Worked {
 	return flow.Worked{
 		All: time.Duration(s.worked.Load()), Answering: time.Duration(s.answering.Load()), Loops: s.loops.Load(), NarrowAnswers: s.narrowAnswers.Load(),
+		IsRelieved: s.leadsHotShard.Load(),
 	}
 }
 

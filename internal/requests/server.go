@@ -12,6 +12,7 @@
 package requests
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,6 +79,8 @@ type Server struct {
 	checksUntil flow.Deadline
 	// botUntil is the same for checks with several hot keys.
 	botUntil flow.Deadline
+	// leadsHotShard says that the map gives this node a shard with Heat.
+	leadsHotShard atomic.Bool
 	// These are the sums of what Worked was given.
 	worked, answering atomic.Int64
 	// loops and narrowAnswers are as in flow.Worked.
@@ -107,6 +110,7 @@ func New(config Config) *Server {
 
 // SetMap takes a newer map.
 func (s *Server) SetMap(m *shardmap.Map) {
+	s.leadsHotShard.Store(slices.ContainsFunc(m.Shards, func(shard shardmap.Shard) bool { return shard.Heat > 0 && shard.Want[0] == s.config.Self }))
 	// A map doesn't say which version changed its rules, so the first one that this process has stands for that.
 	old := s.shards.Swap(m)
 	if old == nil || old.Rules != m.Rules {
