@@ -1,6 +1,6 @@
 # Handovers in a sale
 
-**Decision.** None yet. Every wave of handovers that we traced brought shards back after an election, which one stall had caused, and cost few checks. Three changes are kept as patches, and none has a measured gain in a sale. The second one's weight of an update [is in the product, for the bot's sake](holding-a-bot-back.md#a-bots-events-moved-primaries).
+**Decision.** None here; [a later page](a-sale-a-bot-and-a-surge.md) traced the real size. Every wave of handovers that we traced brought shards back after an election, which one stall had caused, and cost few checks. Three changes are kept as patches, and none has a measured gain in a sale. The second one's weight of an update [is in the product, for the bot's sake](holding-a-bot-back.md#a-bots-events-moved-primaries).
 
 ## The problem
 

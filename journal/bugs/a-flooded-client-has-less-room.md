@@ -12,6 +12,8 @@ Other clients were served, and no answer was wrong. At half the rate nothing fai
 **Since [the outbox](../one-outbox.md),** the client goes on answering. Beside a busy loop on its one CPU, it answered 200 to 9,000 checks in each second that we sampled, in three runs of 45 s, and grew to between 760 and 790 MiB.
 The sixth release answered none for 8 s or more at a time in both of its runs, with 820 and 1,060 MiB. The new client still failed most of the bot's checks in some seconds. We did not repeat the first tester's runs on a starved host.
 
+A held-back check has since come to leave [about half of the allocations](../a-sale-a-bot-and-a-surge.md#what-the-bad-checks-waited-for). We did not run this case again.
+
 **Fix.** None that is known to be whole. Give a caller that bots can reach a client of its own.
 
 **Test.** None, since it shows only on a machine that is short of CPU.
