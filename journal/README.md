@@ -58,6 +58,8 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Placing copies by bytes](placing-by-bytes.md) | How are unequal nodes kept equally full, and when does a rebuild wait? |
 | [A sealed switch](a-sealed-switch.md) | How does a planned move to a standby lose nothing, and leave no flag? |
 | [Doubling the shards](doubling.md) | How does a cluster that has outgrown its shards get more, while it serves? |
+| [The default number of shards](default-shards.md) | Why 192, when fewer save CPU? |
+| [Returns, shard by shard](returns-shard-by-shard.md) | What do a return's bad checks wait for, and what causes storms of handovers? |
 
 ## The engine and its files
 
@@ -84,6 +86,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Counters by a field](groups.md) | How does an entity with millions of events keep a total for each value of a field? |
 | [Taking an event back](taking-an-event-back.md) | How does a refund count in its payment's bucket, and stay exact through gaps and repairs? |
 | [Fields that are lists](list-fields.md) | How does a set take a list's elements? |
+| [The computing of a check](the-computing-of-a-check.md) | Why don't applying and answering get cheaper? |
 
 ## Writes, reads and load
 
@@ -146,6 +149,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Floods, bots and firewalls over channels](floods-over-channels.md) | What do floods, bots and firewalls do to checks in datagrams? |
 | [Debts](debts.md) | How does an update that a check has counted stay flagged until the log has it or its mark? |
 | [Shadow values in spare time](shadow-values-in-spare-time.md) | When does a shadow value ride with its check, and when does it wait? |
+| [Cheaper turns](cheaper-turns.md) | What does the kernel cost a check, why do idle loops not nap, and what does a robbed loop hold up? |
 
 ## Limits and attacks
 
@@ -267,24 +271,22 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
+- [A clean reboot beside a dead node and a loading one makes shards wait](bugs/a-copy-that-is-behind-takes-no-receipt.md)
 - [A client that a bot floods with refused events has less room](bugs/a-flooded-client-has-less-room.md)
 - [A corrected record is refused, or leaves a flag](bugs/corrections-that-leave-a-flag.md)
 - [A first try that reaches its primary twice is told `duplicate`](bugs/a-first-try-that-arrives-twice.md)
-- [A recovery discards acknowledged events that the archive has](bugs/a-recovery-replays-no-archive.md)
 - [A repair or a second fill takes a file that is slightly wrong](bugs/jobs-that-miss-a-wrong-file.md)
-- [A top-up doubles a lost retry if its gap is marked late](bugs/a-late-mark-lets-a-top-up-double-a-retry.md)
-- [A vouch hides what a restore or a recovery has undone](bugs/a-vouch-hides-what-a-restore-has-undone.md)
 - [Calls fail or wait for too long at the limits](bugs/outages-at-the-limits.md)
 - [Healthy use flags answers that are right](bugs/needless-flags-that-remain.md)
 - [Some printed cures are refused, or leave their flag](bugs/printed-cures-that-fail.md)
 - [Some records of a stream give a wrong answer with no flag](bugs/records-that-are-misread-with-no-flag.md)
 - [Some replies and messages mislead](bugs/replies-that-mislead.md)
+- [Trusted answers lack the attempts that an overloaded gateway has refused](bugs/a-refusing-gateway-tells-no-node.md)
 
 ### Partly fixed
 
 - [A row that moved to another partition of its table counted twice](bugs/a-moved-row-counted-twice.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
-- [Trusted answers about a hot key lacked the attempts that a client was holding back](bugs/trusted-answers-lack-a-bots-held-back-attempts.md)
 
 ### Not reproduced
 
@@ -491,6 +493,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A late alert loses the start of its window, and is trusted](bugs/an-alert-loses-the-start-of-its-window.md)
 - [A late event doesn't continue a sighting that history brought just after its expiry](bugs/a-late-event-misses-an-imported-sighting.md)
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
+- [A late node gives its shards to overloaded peers](bugs/a-late-node-gives-its-shards-to-overloaded-peers.md)
 - [A late report of a stop ended a later promotion's gap](bugs/a-late-stop-ends-a-later-promotions-gap.md)
 - [A late report of loss missed the shards of a doubling](bugs/a-late-report-of-loss-misses-new-shards.md)
 - [A late resend hides a rename from a stream without dead letters](bugs/a-late-resend-hides-a-rename.md)
@@ -597,6 +600,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A record's old timestamp hides its dead letter](bugs/an-old-timestamp-hides-dead-letters.md)
 - [A record's timestamp was accepted as the time of unwrapped, CloudEvents and Maxwell changes](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
 - [A recovery beside a silent archive revives a token](bugs/a-recovery-beside-a-silent-archive-revives-a-token.md)
+- [A recovery discards acknowledged events that the archive has](bugs/a-recovery-replays-no-archive.md)
 - [A recovery discards what the archive has](bugs/a-recovery-discards-what-the-archive-has.md)
 - [A recovery from a paused primary understates its loss](bugs/a-recovery-after-a-pause-understates-its-loss.md)
 - [A recovery revives a token whose revocation the archive has](bugs/a-recovery-revives-an-archived-revocation.md)
@@ -607,6 +611,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A region without its lease still gave backups](bugs/a-replaced-region-still-gives-backups.md)
 - [A reinstated node elects an unbarred peer, which answers short](bugs/a-reinstated-node-elects-an-unbarred-peer.md)
 - [A reinstatement misses older snapshots](bugs/a-reinstatement-misses-older-snapshots.md)
+- [A relayed annex filled its receiver's heap](bugs/a-relayed-annex-fills-the-heap.md)
 - [A release and a promotion that raced could both give up](bugs/a-release-and-a-promotion-both-give-up.md)
 - [A release could leave a region sealed for good](bugs/a-release-leaves-a-region-sealed-for-good.md)
 - [A release missed a seal that the catalog had lost](bugs/a-release-misses-a-seal-that-the-catalog-lost.md)
@@ -681,6 +686,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A retry with a later time is its own previous login](bugs/retry-is-its-own-previous-login.md)
 - [A returning erased member was listed twice](bugs/a-returning-erased-member-was-listed-twice.md)
 - [A returning node outgrows its memory, and then stops all writes](bugs/a-returning-node-outgrows-its-memory.md)
+- [A returning node refuses its busiest keys' events](bugs/a-returning-node-refuses-its-busiest-keys.md)
 - [A returning outcome is dropped if its entity never had the earlier ID](bugs/a-return-without-an-earlier-id-is-dropped.md)
 - [A revocation hides that the archive lacks it](bugs/a-revocation-hides-that-the-archive-lacks-it.md)
 - [A revoked token can flag answers for two minutes](bugs/a-revoked-token-can-flag-answers.md)
@@ -705,6 +711,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A running consumer leaves a live cluster for another at one of its addresses](bugs/a-consumer-leaves-its-cluster-for-another.md)
 - [A running consumer never fed a new entity type](bugs/consumer-passes-records-under-an-old-schema.md)
 - [A running mirror's own lag is not flagged](bugs/a-running-mirrors-lag-is-unflagged.md)
+- [A sale was refused and flagged while the cluster had room](bugs/a-sale-is-refused-and-flagged-needlessly.md)
 - [A schema change drops admitted events](bugs/schema-change-drops-admitted-events.md)
 - [A schema change left an erased key in checkpoints](bugs/a-schema-change-leaves-an-erased-key.md)
 - [A schema comes from the wrong context, or its deleted reference stalls a stream](bugs/a-schema-comes-from-the-wrong-context.md)
@@ -766,6 +773,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A stream's backlog brought an erased key into a field that a check had given since](bugs/a-backlog-brings-an-erased-key-into-a-later-place.md)
 - [A stream's short backlog loses a first sighting](bugs/a-short-backlog-loses-a-first-sighting.md)
 - [A successor calls an unlisted sender's event pending](bugs/a-successor-calls-an-unlisted-senders-event-pending.md)
+- [A surge's worst second answered almost nothing](bugs/a-surge-outlasts-its-limit.md)
 - [A switch ended a restore's wait for its erasures](bugs/a-switch-ended-a-restores-wait-for-erasures.md)
 - [A table of unwrapped change records passes without its `__op`](bugs/a-table-of-changes-passes-without-its-op.md)
 - [A table was called complete without a whole load](bugs/a-table-was-called-complete-without-a-whole-load.md)
@@ -776,6 +784,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A tombstone or a database's delete left a table's row](bugs/deletions-left-stale-rows.md)
 - [A top-up counted a lost retry twice](bugs/a-top-up-counts-a-lost-retry-twice.md)
 - [A top-up counted a retry twice](bugs/a-top-up-counts-a-retry-twice.md)
+- [A top-up doubles a lost retry if its gap is marked late](bugs/a-late-mark-lets-a-top-up-double-a-retry.md)
 - [A top-up ended a gap that it had not filled](bugs/a-top-up-ends-a-gap-that-it-did-not-fill.md)
 - [A top-up took a returning ID for a resend](bugs/a-top-up-takes-a-returning-id-for-a-resend.md)
 - [A topic of change records left a table's rows stale](bugs/skipped-changes-left-stale-rows.md)
@@ -788,6 +797,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A value that moves from a `--rename`d column to the field's own name is lost](bugs/a-renamed-null-hides-a-move-to-the-fields-name.md)
 - [A very slow node keeps its primaries, or gets them back every 5 seconds](bugs/a-very-slow-node-keeps-its-primaries.md)
 - [A vouch closes a restore's gap without a stream that is newer than the backup](bugs/a-vouch-closes-a-gap-without-a-newer-stream.md)
+- [A vouch hides what a restore or a recovery has undone](bugs/a-vouch-hides-what-a-restore-has-undone.md)
 - [A write that outwaited another primary was a duplicate](bugs/a-write-that-outwaits-a-primary-is-a-duplicate.md)
 - [A zone that fails during a move stops shards](bugs/a-zone-that-fails-during-a-move-stops-shards.md)
 - [Aborted transactions stall a stream under a quota](bugs/a-quota-stalls-a-stream-with-aborted-records.md)
@@ -829,6 +839,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An alarm gives a Python check another card's answers](bugs/an-alarm-gives-a-python-check-another-cards-answers.md)
 - [An alert lacked a table's row that had expired since its event](bugs/an-alert-lacked-an-expired-row.md)
 - [An alert over a list misses an earlier record of its partition](bugs/an-alert-over-a-list-misses-its-partitions-records.md)
+- [An annex left no room for the load that would end it](bugs/an-annex-leaves-no-room-for-the-load.md)
 - [An archive can't be restored or followed across a change of the rules](bugs/an-archive-does-not-survive-a-change-of-rules.md)
 - [An archive can't be restored, while the status calls it current](bugs/an-unrestorable-archive-looks-current.md)
 - [An archive that appears late hides a rollback](bugs/a-late-mount-hides-a-rollback.md)
@@ -1080,6 +1091,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The last release's erasure leaves a key of two fields in sets](bugs/an-old-erasure-leaves-a-member.md)
 - [The last release's program loads a newer program's `--disjoint` import again](bugs/the-last-release-repeats-a-newer-import.md)
 - [The log of decisions stops until a restart, or drops small lines as too large](bugs/the-decision-log-stops-until-a-restart.md)
+- [The node whose annex made every commit was safe to stop](bugs/a-needed-annex-is-safe-to-stop.md)
 - [The only disks left refuse to start after a recovery](bugs/the-only-disks-left-refuse-to-start.md)
 - [The repair of a displaced member takes a file that lacks its column](bugs/a-displaced-member-is-repaired-without-its-column.md)
 - [The repair of a merged loss takes a file that lacks a column](bugs/a-merged-loss-is-repaired-without-a-column.md)
@@ -1108,6 +1120,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Three results that didn't say what became of their events](bugs/a-result-misstates-its-event.md)
 - [Three tests of real processes fail now and then](bugs/three-tests-fail-now-and-then.md)
 - [Trusted answers about a bot's card lack the attempts that clients hold back](bugs/trusted-answers-lack-held-back-attempts.md)
+- [Trusted answers lacked the attempts that a client was holding back](bugs/trusted-answers-lack-a-bots-held-back-attempts.md)
 - [Twenty trusted attempts passed a limit of ten, since a successor went by an old roster](bugs/a-successor-with-an-old-roster-rescues-behind-its-writes.md)
 - [Two S3 servers refuse the SDK's defaults](bugs/two-s3-servers-refuse-the-sdks-defaults.md)
 - [Two checks that save in different ways get the same count](bugs/two-checks-get-one-count.md)

@@ -12,5 +12,5 @@ var debtGuards = []guard{
 	{"debts: answers are flagged before a loss is marked", simulator, "replicaset/readpath.go",
 		"r.Query.MayLackPending = v.MayLackPending", "_ = v"},
 	{"debts: a held-back hot key is named at once", simulator, "client/heldkeys.go",
-		"if w.isOfHotKey && w.wasHeldBack {", "if false {"},
+		"if c.namesAtOnce(w) {", "if false {"},
 }

@@ -14,7 +14,7 @@ const simulator = "proof/sim"
 
 var guards = slices.Concat(
 	replicationGuards, requestPathGuards, tailGuards, erasureGuards, featureGuards, recoveryGuards, archiveGuards, dataFileGuards, onDiskGuards,
-	clockGuards, gapGuards, sealGuards, doublingGuards, topUpGuards, schemaChangeGuards, tableGuards, debtGuards,
+	clockGuards, gapGuards, sealGuards, doublingGuards, topUpGuards, schemaChangeGuards, tableGuards, debtGuards, annexGuards,
 )
 
 var replicationGuards = []guard{
