@@ -68,7 +68,7 @@ Each build also has the cheaper tail and engine of its hour, so only the pairs t
 | with the rule for a relieved node | 98.3 | 4,600 | 0.006 | 8.6 |
 
 In the first three, 8 to 11% of checks were late, and the load itself sent 7 to 10 ms late at p99. So much of the step to 99.78% is the machine's: an earlier run in a fast hour had 99.59% without the last rule.
-The last row's refusals all came in the sale's first second.
+The last row's refusals came from one cut of 170 ms, which began 26 ms before the node reported its shard, and ended as the first neighbours left. So a node now counts as relieved from its report on. We didn't measure that.
 
 | bot | good, % | honest checks that failed as `hot_key` | nodes' cores |
 | --- | --- | --- | --- |
@@ -119,4 +119,4 @@ A unit test shows that. We didn't catch another such stall.
   We didn't repeat the run on 96 machines whose flags lasted for 75 s.
 - A bot of ten times the traffic fails 370 to 880 of 2,000 honest checks in its first second on a shared core, as it did before.
 - The last late checks of both rows come in bursts of one load process, which stands in for 67 callers on three cores.
-- A node that is nearly full can cut a sale deeply in its first half second, before the planner has relieved it.
+- A node that is nearly full can cut a sale deeply in its first fifth of a second, before it has found the shard hot.

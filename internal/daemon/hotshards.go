@@ -32,6 +32,7 @@ func (m *member) reportHotShards(ctx context.Context) {
 			interval = lookEvery
 		}
 		if hot != nil && !m.node.HasBot() { // a bot's checks are cut instead, and the peers have its events to apply too
+			m.node.AwaitRelief()
 			tellPlanner(ctx, m, "/v1/peer/heat", m.peerHeat, heatReport{m.cluster, m.id, hot})
 		}
 	}

@@ -34,6 +34,9 @@ func (w *WorkMeter) read(m *metrics, loops *loopGroup, visit func(shardmap.Shard
 // HasBot is as in requests.Server.
 func (n *Node) HasBot() bool { return n.server.HasBot(now().Mono) }
 
+// AwaitRelief is as in requests.Server.
+func (n *Node) AwaitRelief() { n.server.AwaitRelief(now().Mono) }
+
 // MeasureWork returns a report that has only how busy the node has been since the meter's last use, and the reads of the shards that it leads.
 // It leaves their updates out, of which an import can give one shard many for a moment. The meter's next use overwrites the report.
 func (n *Node) MeasureWork(meter *WorkMeter) (r admin.Report) {

@@ -81,10 +81,13 @@ func (s *Server) Worked(turn flow.Worked, loops int64) {
 	s.answering.Add(int64(turn.Answering) / loops)
 }
 
-func (s *Server) workedSoFar() flow.Worked {
+// AwaitRelief says that the node is asking the planner to move a hot shard's neighbours away. That takes a moment, in which the shard's sale must not be cut as a bot is.
+func (s *Server) AwaitRelief(now flow.Instant) { s.awaitsReliefUntil.Extend(now + flow.DecayTime) }
+
+func (s *Server) workedSoFar(now flow.Instant) flow.Worked {
 	return flow.Worked{
 		All: time.Duration(s.worked.Load()), Answering: time.Duration(s.answering.Load()), Loops: s.loops.Load(), NarrowAnswers: s.narrowAnswers.Load(),
-		IsRelieved: s.leadsHotShard.Load(),
+		IsRelieved: s.leadsHotShard.Load() || int64(now) < s.awaitsReliefUntil.Load(),
 	}
 }
 
@@ -160,7 +163,7 @@ func (c *readCounts) count(op *operation) {
 func (w *Worker) reportReads() {
 	for class := range w.counts.unreported {
 		if reads := &w.counts.unreported[class]; !reads.Empty() {
-			if w.server.limits[class].add(w.now, reads, w.server.workedSoFar()) {
+			if w.server.limits[class].add(w.now, reads, w.server.workedSoFar(w.now)) {
 				w.server.writes.shortUntil.Extend(w.now + flow.MaxBacklog)
 			}
 			*reads = flow.Reads{}

@@ -80,7 +80,8 @@ type Server struct {
 	// botUntil is the same for checks with several hot keys.
 	botUntil flow.Deadline
 	// leadsHotShard says that the map gives this node a shard with Heat.
-	leadsHotShard atomic.Bool
+	leadsHotShard     atomic.Bool
+	awaitsReliefUntil flow.Deadline
 	// These are the sums of what Worked was given.
 	worked, answering atomic.Int64
 	// loops and narrowAnswers are as in flow.Worked.

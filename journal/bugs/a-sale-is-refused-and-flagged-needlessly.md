@@ -10,5 +10,6 @@ State: fixed
 
 **Cost.** A sale of a fifth of a second can move about 20 primaries, which return some ten seconds later. A bot with a single hot key may fill its node until ordinary answers begin to be slow.
 
-**Tests.** `TestANodeThatReportsAHotShardIsRelievedWithoutASurvey`, `TestASaleIsServedWhileReadsDoNotQueueHoweverBusyItsNodeIs`, `TestARelievedNodeCutsASaleOnlyByItsExcess`, `TestABotsBacklogHoldsBackNoCheckOfAnotherHotKey`,
+**Tests.** `TestANodeThatReportsAHotShardIsRelievedWithoutASurvey`, `TestASaleIsServedWhileReadsDoNotQueueHoweverBusyItsNodeIs`, `TestARelievedNodeCutsASaleOnlyByItsExcess`, `TestANodeCountsAsRelievedWhileItAwaitsThatOrLeadsAHotShard`,
+`TestABotsBacklogHoldsBackNoCheckOfAnotherHotKey`,
 `TestTheFewPlainEventsOfAMerchantInItsSaleAreNotPushedBack` and `TestABusyShopperAtAMerchantThatIsCutIsNotHot`.
