@@ -66,9 +66,11 @@ Each build also has the cheaper tail and engine of its hour, so only the pairs t
 | *at nine tenths of that load, with a twentieth of the nodes' cores stolen:* about 58bf6283 | 93.3 | 13,900 | 0.004 | 8.6 |
 | with the limit for a sale that fits | 78.6 | 58,500 | 4.9 | 8.9 |
 | with the rule for a relieved node | 98.3 | 4,600 | 0.006 | 8.6 |
+| **relieved from its own report on** | 95.8 | 0 | 0.008 | 8.9 |
 
 In the first three, 8 to 11% of checks were late, and the load itself sent 7 to 10 ms late at p99. So much of the step to 99.78% is the machine's: an earlier run in a fast hour had 99.59% without the last rule.
-The last row's refusals came from one cut of 170 ms, which began 26 ms before the node reported its shard, and ended as the first neighbours left. So a node now counts as relieved from its report on. We didn't measure that.
+The 4,600 refusals came from one cut of 170 ms, which began 26 ms before the node reported its shard, and ended as the first neighbours left. So a node now counts as relieved from its report on.
+That run refused nothing, but 3.9% of its checks were late, against 1.1%. They came late in the sale and from all nodes alike, while the load sent three times as late, so we take that for the machine's drift.
 
 | bot | good, % | honest checks that failed as `hot_key` | nodes' cores |
 | --- | --- | --- | --- |
@@ -119,4 +121,6 @@ A unit test shows that. We didn't catch another such stall.
   We didn't repeat the run on 96 machines whose flags lasted for 75 s.
 - A bot of ten times the traffic fails 370 to 880 of 2,000 honest checks in its first second on a shared core, as it did before.
 - The last late checks of both rows come in bursts of one load process, which stands in for 67 callers on three cores.
+- On a Zen 3 whose host stole 3 to 10 of 32 cores, under a tenth of checks were good even with no trouble, and most were refused. Bare packets had 60 to 95%. That wasn't traced.
+  By reading, stolen time counts as the loops' work, so the stalls look like a standing queue. Each then sets the limit to nine tenths of what was answered, though no cut shortens such waits. A limit that knew the stolen time could tell the two apart.
 - A node that is nearly full can cut a sale deeply in its first fifth of a second, before it has found the shard hot.
