@@ -366,3 +366,10 @@ There were also 26 to 57 elections a minute, where the third run had 6 on worse 
 3. **One caller that stalls flags other callers' checks** at a timeout of 10 ms, probably for the hot keys of its late events.
 4. **A returning zone's median node** is now ready in 4 s and not 10, but its last tenth still take over 12.
 5. **Batches** miss their bound of 100 ms at the p99. The bare packets of their route take 91 ms.
+
+## The fifth run
+
+We wrote these questions down before borrowing machines. One machine can't answer them: the changes since the fourth run were measured on three to six busy nodes, and a node of the fleet has a thirtieth of their checks, from five times as many clients.
+
+1. What do a check's CPU, its packets and its wait beside bare packets come to now at full size, and what do they in `1bcdac62` on the same machines?
+2. Do the new rules for Forwards, for datagrams that the kernel segments, for handovers and for returning nodes behave with 96 nodes, also through a kill and a lost zone?
