@@ -123,10 +123,14 @@ func (c *Client) overdueAfter(n *node, kind opKind) time.Duration {
 }
 
 func (ch *channel) replyTime() *flow.ReplyTime {
+	return ch.client.replyTime(ch.conn.node, ch.awaitedKind())
+}
+
+func (ch *channel) awaitedKind() opKind {
 	if ch.conn.owed > 0 {
-		return ch.client.replyTime(ch.conn.node, readOp)
+		return readOp
 	}
-	return ch.client.replyTime(ch.conn.node, writeOp)
+	return writeOp
 }
 
 func (ch *channel) repairIfDue() {
@@ -141,7 +145,7 @@ func (ch *channel) repairIfDue() {
 		return
 	}
 	// A ping mends what a repair would. Unless repairs have lately mended losses, the node is more likely behind, and is spared the next one.
-	if at := ch.conn.pingLeftAt + 2*ch.replyTime().Overdue(); ch.conn.pingedAt != 0 && ch.earned == 0 && ch.client.now < at {
+	if at := ch.conn.pingLeftAt + 2*ch.client.overdueAfter(ch.conn.node, ch.awaitedKind()); ch.conn.pingedAt != 0 && ch.earned == 0 && ch.client.now < at {
 		ch.planRepairIn(at - ch.client.now)
 		return
 	}

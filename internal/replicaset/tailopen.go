@@ -56,6 +56,8 @@ type TailProgress struct {
 	// passed. They have passed on those after unpassed.
 	onePeerSuffices  bool
 	passed, unpassed tail.Number
+	// spansZones says that some secondary is in another zone.
+	spansZones bool
 }
 
 // Of judges one answer.

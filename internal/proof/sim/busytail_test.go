@@ -152,3 +152,26 @@ func TestABatchThatAMajorityHoldsGoesToNoOtherCopy(t *testing.T) {
 		s.expectNothingLost(other, calls)
 	})
 }
+
+func TestOnlyABusyNodeWithinOneZoneSendsItsAnswersItself(t *testing.T) {
+	tellOnce(t, manyShardsInZones, func(s *story) {
+		const checks = 1000
+		r := s.newReaders(16)
+		expectPassed := func(when string, gap time.Duration, want bool) {
+			s.run(time.Second)
+			before := s.stats[answersPassed]
+			r.read(checks, gap)
+			passed := s.stats[answersPassed] - before
+			s.expect(passed > checks/2 == want, "%s, %d of %d answers were passed", when, passed, checks)
+		}
+		s.putInZones("", "", "")
+		expectPassed("between distant nodes that name no zone", 50*time.Microsecond, true)
+		for _, m := range s.machines {
+			s.network.delay(-betweenZones, s.network.around(m.id, true, false)...)
+		}
+		expectPassed("on a quiet node", 200*time.Microsecond, true)
+		expectPassed("on a busy node", 50*time.Microsecond, false)
+		s.putInZones("a", "b", "c")
+		expectPassed("between near zones", 50*time.Microsecond, true)
+	})
+}
