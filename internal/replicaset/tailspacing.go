@@ -25,12 +25,12 @@ type batchSpacing struct {
 	busyness time.Duration
 }
 
-// noteTaken reports whether the next batches are to gather.
+// noteTaken reports whether the node is busy.
 func (s *batchSpacing) noteTaken(now replica.Instant, batches int) bool {
 	const busyFrom = 32 * busyBatchGap // more than one caller's burst has
 	s.busyness = min(max(s.busyness-(now-s.takenAt), 0)+time.Duration(batches)*busyBatchGap, 2*busyFrom)
 	s.takenAt = now
-	return batches > 0 && s.busyness > busyFrom
+	return s.busyness > busyFrom
 }
 
 // hasBatchesToTake reports whether more are awaited than may gather.
@@ -52,7 +52,12 @@ func (h *Host) gathersBatches() bool {
 // takeAwaitedShards sets spareShards, and returns when the next batches are to be taken if they gather.
 func (h *Host) takeAwaitedShards() replica.Instant {
 	rp, due, mayGather := h.readPath, flow.Never, int32(0)
-	if h.spacing.noteTaken(h.now.Mono, rp.awaitedTails.Len()) {
+	batches := rp.awaitedTails.Len()
+	isBusy := h.spacing.noteTaken(h.now.Mono, batches)
+	if rp.isBusy.Load() != isBusy {
+		rp.isBusy.Store(isBusy)
+	}
+	if isBusy && batches > 0 {
 		due, mayGather = h.now.Mono+gatherTime, gatheredBatches
 	}
 	if rp.mayGather.Load() != mayGather { // before the shards are taken, or it could undo a stopGathering for one that isn't
