@@ -8,6 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/replicaset"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (
@@ -118,15 +119,32 @@ func (a *audit) sent(from *machine, f *replicaset.Frame) {
 	}
 }
 
-// noteLogged looks at a new primary's first entries, which have the events that it has inherited.
+// noteLogged looks at a new primary's first entries, which have the events that it has inherited. One whose clock was in doubt logs
+// its rescue in a later message, still ahead of any write.
 func (a *audit) noteLogged(p *process, m *replica.Message) {
 	for _, entry := range m.Entries {
-		if m.Prev.Epoch < m.Epoch && entry.Epoch == m.Epoch {
+		if entry.Epoch != m.Epoch {
+			continue
+		}
+		isFirstRescue := false
+		if p.updatedIn[m.Group] != m.Epoch && hasKind(entry.Data, codec.KindLive) {
+			p.updatedIn[m.Group], isFirstRescue = m.Epoch, hasKind(entry.Data, codec.KindMarkMissing)
+		}
+		if m.Prev.Epoch < m.Epoch || isFirstRescue {
 			for e := range a.c.oracle.eventsIn(entry.Data) {
 				p.loggedIn[e] = uint64(m.Epoch)
 			}
 		}
 	}
+}
+
+func hasKind(entry []byte, kind codec.Kind) bool {
+	for command := range codec.Commands(entry) {
+		if codec.KindOf(command) == kind {
+			return true
+		}
+	}
+	return false
 }
 
 // rollbacks checks that no node takes reordered frames, a restart or a power cut for a rollback of its machine.

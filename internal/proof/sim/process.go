@@ -49,6 +49,8 @@ type process struct {
 	spaceManagedAt   replica.Address
 	// loggedIn has the last epoch in which the process, as primary, has logged each event. A successor does so without a probe.
 	loggedIn map[*event]uint64
+	// updatedIn has the last epoch in which it has logged any update of each shard.
+	updatedIn map[shardID]replica.Epoch
 	// inHand counts the admitted probes of each event that have no reply yet, and checked is when its check was answered.
 	inHand      map[*event]int
 	checked     map[*event]time.Duration
@@ -57,7 +59,7 @@ type process struct {
 
 func newProcess(m *machine, s *store.Store, state store.State) *process {
 	p := &process{machine: m, store: s, incarnation: state.Incarnations[m.id], synced: s.End()}
-	p.loggedIn = map[*event]uint64{}
+	p.loggedIn, p.updatedIn = map[*event]uint64{}, map[shardID]replica.Epoch{}
 	p.inHand, p.checked = map[*event]int{}, map[*event]time.Duration{}
 	p.applier = store.Applier{Store: s, Done: p.entryApplied}
 	p.host = replicaset.New(replicaset.Config{
