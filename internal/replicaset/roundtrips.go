@@ -13,18 +13,12 @@ type roundTrips struct {
 	count int
 	// sentAt is when the heartbeat of the last one left.
 	sentAt replica.Instant
-	// shortest is about that of the last minute. On a node that is nearly full, each of the last few has met a queue.
-	shortest time.Duration
 }
 
 // add skips heartbeats that left close together, since one short stall would delay them all.
 func (r *roundTrips) add(sentAt replica.Instant, roundTrip time.Duration) {
 	if sentAt >= r.sentAt+beatInterval/2 {
 		r.last[r.count%len(r.last)], r.sentAt = roundTrip, sentAt
-		r.shortest = min(r.shortest+r.shortest/256+time.Microsecond, roundTrip)
-		if r.count == 0 {
-			r.shortest = roundTrip
-		}
 		r.count++
 	}
 }

@@ -53,8 +53,7 @@ func (h *Host) noteReply(from *peer, m *tail.Confirm) {
 	}
 	// Forwards that were under way together have met the same queues. If each were a sample, the times would seem never to vary.
 	if replied := sent[len(sent)-1]; replied.isFirst && replied.at >= from.sampledAt && !m.Refused {
-		from.confirmTime.Add(h.now.Mono - replied.at)
-		from.sampledAt = h.now.Mono
+		from.timeConfirm(replied.at, h.now.Mono)
 	}
 	for _, lost := range sent[:len(sent)-1] {
 		g := h.group(lost.group)

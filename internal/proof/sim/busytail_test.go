@@ -165,7 +165,7 @@ func TestOnlyABusyNodeWithinOneZoneSendsItsAnswersItself(t *testing.T) {
 			s.expect(passed > checks/2 == want, "%s, %d of %d answers were passed", when, passed, checks)
 		}
 		s.putInZones("", "", "")
-		s.run(30 * time.Second) // they were near when they started
+		r.read(checks, 2*time.Millisecond) // they were near when they started
 		expectPassed("between distant nodes that name no zone", 50*time.Microsecond, true)
 		for _, m := range s.machines {
 			s.network.delay(-betweenZones, s.network.around(m.id, true, false)...)
