@@ -4,7 +4,7 @@ State: fixed
 
 **Found by** counting an overloaded node's packets, in release 1bcdac62.
 
-**How it showed.** A node that was late sent about a quarter of its answers itself, a trip between zones later than a secondary would have. No answer was wrong.
+**How it showed.** In an overload, secondaries passed no answer of 6 to 11% of the batches. The late primary sent those itself, a trip between zones later. No answer was wrong.
 
 **Cause.** After a stall, one step's frame was too large for datagrams, and took the connection. Later frames overtook it. A secondary can't tell that from a primary that has been rolled back, and so passed none of its answers.
 

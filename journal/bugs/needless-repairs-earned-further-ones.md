@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** `TestABigMerchantIsNotHeldBackWhileItsNodeKeepsUp`, once a change to the tail had shifted its schedule. About one seed in eight had failed before that too.
+**Found by** `TestABigMerchantIsNotHeldBackWhileItsNodeKeepsUp`, once a change to the tail had shifted its schedule. Without that change, 2 of 24 other seeds failed.
 
 **How it showed.** After a stall of 5 ms, a simulated node's queue stood for 60 ms, and it cut a merchant's checks. Repairs and pings had doubled its packets, though none was lost.
 

@@ -13,4 +13,4 @@ The judge looked for inherited events only in the messages that began the epoch.
 
 **Cost.** None in the product.
 
-**Test.** That seed at `de0d509e`, which passes with this change. Later commits have shifted its schedule.
+**Test.** That seed at `5de36c5f`, which passes with this change. Later commits have shifted its schedule.
