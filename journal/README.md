@@ -150,6 +150,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Debts](debts.md) | How does an update that a check has counted stay flagged until the log has it or its mark? |
 | [Shadow values in spare time](shadow-values-in-spare-time.md) | When does a shadow value ride with its check, and when does it wait? |
 | [Cheaper turns](cheaper-turns.md) | What does the kernel cost a check, why do idle loops not nap, and what does a robbed loop hold up? |
+| [Fuller Forwards](fuller-forwards.md) | How was the tail made cheaper, and which work did lateness itself cause? |
 
 ## Limits and attacks
 
@@ -162,6 +163,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [Work by time](work-by-time.md) | How does a primary keep its secondaries from falling behind a costly key? |
 | [Outgrown nodes](outgrown-nodes.md) | What does a returning node do when its shards no longer fit its memory? |
 | [Objects on trial](objects-on-trial.md) | Which objects may the `extend` right fill? |
+| [A sale, a bot and a surge](a-sale-a-bot-and-a-surge.md) | Why were a sale's checks refused while cores were idle? |
 
 ## History, files and streams
 
@@ -263,6 +265,7 @@ Below its first paragraph a page is history: its figures, file names, tests and 
 | [What the eighth release's fixes cost](what-the-eighth-releases-fixes-cost.md) | Does a healthy check take more CPU or packets than in the seventh release? |
 | [Checking debts from outside](checking-debts-from-outside.md) | What did an independent record of calls under faults show of the eighth release's live path? |
 | [A check's cost by phase](a-checks-cost-by-phase.md) | Where does a check's CPU go, and what is the least that it could take? |
+| [Winning back speed](winning-back-speed.md) | What did the work on speed gain in all, and what stands in the way? |
 
 ## Bugs
 
@@ -494,6 +497,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A late event doesn't continue a sighting that history brought just after its expiry](bugs/a-late-event-misses-an-imported-sighting.md)
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
 - [A late node gives its shards to overloaded peers](bugs/a-late-node-gives-its-shards-to-overloaded-peers.md)
+- [A late node's large frames were overtaken](bugs/a-late-nodes-large-frames-were-overtaken.md)
 - [A late report of a stop ended a later promotion's gap](bugs/a-late-stop-ends-a-later-promotions-gap.md)
 - [A late report of loss missed the shards of a doubling](bugs/a-late-report-of-loss-misses-new-shards.md)
 - [A late resend hides a rename from a stream without dead letters](bugs/a-late-resend-hides-a-rename.md)
@@ -983,6 +987,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Made-up tokens crowd a gateway that can't connect](bugs/made-up-tokens-crowd-an-unconnected-gateway.md)
 - [Merges that fail held up erasures for good](bugs/stuck-merges-hold-up-erasures.md)
 - [Moves and restores overfill nodes](bugs/moves-overfill-nodes.md)
+- [Needless repairs earned further ones](bugs/needless-repairs-earned-further-ones.md)
 - [No flags read R's CSV rightly if it has both Namibia and a missing value](bugs/no-flags-read-an-r-file-rightly.md)
 - [No token can run a recovery](bugs/no-token-can-run-a-recovery.md)
 - [Nodes that wait to stop go together, or outlast their removal](bugs/nodes-that-wait-to-stop-go-together.md)
@@ -1103,6 +1108,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The resend of a check's event is rejected, and counts](bugs/resend-of-checks-event-is-rejected.md)
 - [The retry of a check is `rejected`, and counts, once its question is no longer valid](bugs/a-refused-checks-retry-is-rejected-and-counts.md)
 - [The rows of one COPY counted as one, and a moved row twice](bugs/the-rows-of-a-copy-counted-as-one.md)
+- [The simulator missed a rescue that was logged late](bugs/the-simulator-missed-a-rescue-that-was-logged-late.md)
 - [The simulator's reads stalled too early](bugs/the-simulators-reads-stalled-too-early.md)
 - [The status blamed the network for an unreadable file](bugs/the-status-blamed-the-network-for-an-unreadable-file.md)
 - [The status hid that a vouch and a repair were due](bugs/the-status-hides-a-due-vouch-and-repair.md)
