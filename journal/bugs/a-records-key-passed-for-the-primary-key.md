@@ -1,6 +1,6 @@
 # A record's key passed for the primary key
 
-State: fixed where the record shows it; the rest is [a limit](../inherent-limits.md)
+State: fixed where the record shows it; the rest is open
 
 **Found by** an independent tester, beside PostgreSQL and Debezium. The delete was suspected from reading the code.
 
@@ -25,5 +25,6 @@ if a column outside it is named `id`, or is what `--id-from` names beside the pl
 **Cost.** A table without whole rows whose primary key is the card, and which has a column `id` as well, needs `--verbatim kafka:key`. A table with whole rows, no schema, a `where` on a column and a longer primary key needs `--verbatim __before`.
 
 **What remains.** A primary key under another name that the mapping doesn't mention, and unwrapped updates, which lack the row before even when all is well.
+`TestKnownAnUpdateOfAKeyFromMessageKeyColumnsLeavesTheOldRow` shows the first. The second option above would notice most such updates, so a fix is possible.
 
 **Test.** `TestARecordsKeyProvesNothingIfTheRowShowsAnotherPrimaryKey` in `internal/ingest`.

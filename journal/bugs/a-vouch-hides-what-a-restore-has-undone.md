@@ -1,6 +1,6 @@
 # A vouch hides what a restore or a recovery has undone
 
-State: fixed
+State: fixed, unless every shard has lost the load
 
 Both cases were left by the fixes of two older bugs, and gave wrong answers with no flag.
 
@@ -28,10 +28,13 @@ I first meant to flag the note of a repair that runs while a vouch is awaited. T
 **Fix.** The load refuses, since it is the last to see the difference. While a shard that awaits a vouch is behind another, a load must replace the table, or have the very rows of the only load that is lost.
 Each shard could instead list the digests of its loads, for the vouch to compare. That would also allow several repeats in a row, but needs a new section in checkpoints, and a bound.
 
-**Cost.** Two lost loads need one whole load. So does a load that is twice interrupted before the vouch, and before it has reached every shard.
-`TestTheWhole` showed that price in 3 of its seeds, whose operator used to repeat each load in turn. It now follows the refusal.
+**Cost.** Two lost loads need one whole load. The operator of `TestTheWhole`, who used to repeat each load in turn, now follows the refusal.
 
-**What no vouch can see** is a load that every shard has lost, as after a restore. A record in the catalog wouldn't help: it goes back with the backup, and a recovery that takes every shard nearly always takes the catalog too.
-The cluster is then just as if there had been no load, and the vouch is the operator's statement that there was none.
+**A needless refusal came with the fix, and is open.** Each run of a load takes a new number. So a load that is killed twice before the vouch, and before it has reached every shard, looks like two lost ones, and needs `--replace`.
+The operator at first followed any such refusal before a vouch. A second reader had it check that a shard was behind beforehand, and one of the three seeds that met the refusal turned out to be this case.
+`TestKnownALoadThatIsKilledTwiceBeforeAVouchIsRefused` shows it. A rerun that kept its load's number would mend it.
 
-**Test.** `TestNoLoadHidesThatAShardHasLostAnother`.
+**What remains** is a load that every shard has lost. After a restore no vouch could see it, since the catalog goes back with the backup. The cluster is then just as if there had been no load, and the vouch is the operator's statement that there was none.
+A recovery is different if the catalog survives it, as it can where a few shards lie on other nodes than the catalog. A record of each table's last load in the catalog would show the loss. That wasn't built, so this part is an open bug.
+
+**Tests.** `TestNoLoadHidesThatAShardHasLostAnother`, and `TestKnownAVouchMissesALoadThatEveryShardHasLost` for what remains.

@@ -20,5 +20,6 @@ It fits whole into an eighth of the reserve, or it has at most an eighth more ro
 **Cost.** A usual reload may take three eighths of the reserve from live events. The refusal of all new entities begins at half.
 
 **What is left.** A snapshot that meets neither case still needs more memory, or an empty load first, as `tables.md` says. That includes one that follows a wrong snapshot of the usual size which has used up those three eighths.
+`TestKnownALargeRightSnapshotStaysOutAfterAWrongLoad` shows the rule that refuses it.
 
 **Tests.** `TestTheRightSnapshotReplacesOneThatHasFilledTheMemory` in `internal/proof/e2e`, and `TestOnlyASnapshotThatMayEndAShortageUsesTheReserve` in `internal/pressure`.

@@ -1,6 +1,6 @@
 # An address that came as a number counted for no network
 
-State: fixed
+State: fixed for decimal numbers whose highest byte comes first
 
 **Found by** an independent tester, who [showed it for files](an-export-gave-no-derived-key.md).
 
@@ -21,5 +21,6 @@ About one IPv4 address in 40 has no letter in hexadecimal, and would pass for su
 **Cost.** Senders derive their fields, so no entry of a log changes its meaning. One that hasn't been upgraded still gives such an event no network. Events that were saved so need a repair.
 
 **What remains.** A live sender that writes hexadecimal, or the lowest byte first, still counts for no network or for a wrong one. `require` rejects most of the first.
+`TestKnownAnAddressInHexadecimalOrWithItsLowestByteFirstMissesItsNetwork` shows both.
 
 **Tests.** `TestAnAddressThatComesAsANumberCountsForItsNetwork` in `internal/tools/backfill`, `TestEverySpellingOfAnAddressGivesOnePrefix` and `TestDataThatNeverGivesADerivedKeyIsRefused`.

@@ -237,6 +237,7 @@ func TestASecondaryThatHasMissedAForwardSoonPassesAgain(t *testing.T) {
 			for _, m := range f.Tails.Confirms {
 				if f.From == 3 && m.HasPassed {
 					passed += given[batchAt{3, m.Through}]
+					delete(given, batchAt{3, m.Through}) // a repeated Confirm stands for no further answer
 				}
 			}
 		})
@@ -244,7 +245,7 @@ func TestASecondaryThatHasMissedAForwardSoonPassesAgain(t *testing.T) {
 			callers[i%2].check(looseTimeout, savingAfter, s.pay())
 			s.run(100 * time.Microsecond)
 		}
-		s.expect(hasLost && passed > checks/2, "n3 passed %d of %d answers", passed, checks)
+		s.expect(hasLost && passed > checks/2 && passed <= checks, "n3 passed %d of %d answers", passed, checks)
 	})
 }
 

@@ -190,3 +190,66 @@ func TestKnownARepairDoublesAnOldEventThatSharesItsSpan(t *testing.T) {
 	got := c.askCard("c1", "n")
 	knownbug.Expect(t, "journal/bugs/jobs-that-miss-a-wrong-file.md", got.Complete && got.Value == int64(len(rows))+3, "the event counts twice, trusted")
 }
+
+func TestKnownAnAddressInHexadecimalOrWithItsLowestByteFirstMissesItsNetwork(t *testing.T) {
+	text := strings.Replace(cards("  network: {key: subnet, objects: {n: {counter: {}, keep: 24h, bucket: 1m}}}"), "amount: int", `amount: int, subnet: {derive: "ip_prefix(device, 24, 64)"}`, 1)
+	question := api.Question{Entity: "network", Key: "203.0.113.0/24", Object: "n", Window: api.Day}
+	for name, address := range map[string]string{"hexadecimal": "cb007101", "lowest byte first": "24182987"} {
+		t.Run(name, func(t *testing.T) {
+			s := newStream(&world{cluster: newCluster(t, 1, codec.NewestRules, text)}, false, false)
+			s.mayLose = true
+			s.appendRecord(0, jsonOf(payment{id: "text", time: s.now, card: "c1", device: "203.0.113.1"}), s.now)
+			s.catchUp()
+			s.wantOf(question, 1)
+			s.appendRecord(0, jsonOf(payment{id: "other", time: s.now, card: "c1", device: address}), s.now)
+			s.catchUp()
+			s.want("c1", "n", day, 2)
+			got := s.ask(question)
+			knownbug.Expect(t, "journal/bugs/an-address-as-a-number-counted-for-no-network.md", got.Complete && got.Value == 1, "the network counts one of its two events, trusted")
+		})
+	}
+}
+
+// The catalog outlives the recovery, so it could have known of the load.
+func TestKnownAVouchMissesALoadThatEveryShardHasLost(t *testing.T) {
+	c := start(t, blocklist)
+	c.loadBlocked(true, "card,shop\nc2,lost\n")
+	var old [][][]byte
+	for _, copies := range c.copies {
+		old = append(old, pagesOf(copies[0]))
+	}
+	c.pass(hour)
+	c.loadBlocked(false, "card,shop\nc1,stolen\n")
+	c.want("c1", "blocked", 0, "stolen")
+	c.pass(hour)
+	for shard, pages := range old {
+		c.recoverFrom(shard, pages)
+	}
+	if _, err := c.jobOn("", Options{}).vouch(t.Context()); !c.isRefusal(err, "lately load") {
+		c.pass(8 * minute)
+		c.removeBy(codec.Period{From: noon - hour, To: c.now - 6*minute}, nil) // the gap has no events
+	}
+	got := c.ask(api.Question{Entity: "card", Key: "c1", Object: "blocked"})
+	knownbug.Expect(t, "journal/bugs/a-vouch-hides-what-a-restore-has-undone.md", got.Complete && spell(got) == "", "a blocked card has no row, trusted")
+}
+
+func TestKnownALoadThatIsKilledTwiceBeforeAVouchIsRefused(t *testing.T) {
+	const rows = "card,shop\nc1,stolen\n"
+	c := start(t, blocklist)
+	c.loadBlocked(true, "card,shop\nc2,lost\n")
+	c.restore(c.backUp())
+	c.pass(minute)
+	c.onCommand = func([]byte) { c.lives = 1 } // only the first shard hears of the load
+	for range 2 {
+		c.lives = 0
+		if err := c.tryLoadBlocked(false, rows); !errors.Is(err, errKilled) {
+			t.Fatalf("the load ended with %v", err)
+		}
+	}
+	c.onCommand, c.lives = nil, 0
+	err := c.tryLoadBlocked(false, rows)
+	if err != nil && !strings.Contains(err.Error(), "has lost loads") {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "journal/bugs/a-vouch-hides-what-a-restore-has-undone.md", err != nil, "no shard has lost a load, but: %v", err)
+}

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/tools/load"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // tables has the snapshots that each of the cards' tables was given. Only loads change "profile". In the other two, a payment
@@ -132,8 +132,9 @@ func (w *world) loadTable(table string, s snapshot) (isLoaded bool) {
 	for _, p := range s.rows {
 		text += fmt.Sprintf("%s,%s,%d\n", p.card, p.shop, p.amount)
 	}
-	hasBegun := false
+	hasBegun, runs, hasLostLoad := false, 0, w.hasShardLostALoad(table)
 	err := w.persist(func() (err error) {
+		runs++
 		w.onTheClock(func() {
 			job := load.Job{Cluster: &inTurn{cluster: w.cluster}, Table: "card." + table, AsOf: time.UnixMilli(s.asOf), Replace: s.replaces}
 			job.Sources = []ingest.Source{{Name: "file", Data: strings.NewReader(text), Size: int64(len(text))}}
@@ -149,8 +150,9 @@ func (w *world) loadTable(table string, s snapshot) (isLoaded bool) {
 		s.replaces = true // it has every card
 		return w.loadTable(table, s)
 	}
-	awaitsVouch := slices.ContainsFunc(w.copies, func(copies [2]*engine.Shard) bool { return copies[0].AwaitsVouch() })
-	if err != nil && !s.replaces && awaitsVouch && strings.Contains(err.Error(), "has lost loads") {
+	// The second case is the needless refusal of TestKnownALoadThatIsKilledTwiceBeforeAVouchIsRefused.
+	mayBeRefused := hasLostLoad || hasBegun && runs > 2 && w.hasShardLostALoad(table)
+	if err != nil && !s.replaces && mayBeRefused && strings.Contains(err.Error(), "has lost loads") {
 		w.loadAfresh(table)
 		return true
 	}
@@ -169,6 +171,27 @@ func (w *world) loadTable(table string, s snapshot) (isLoaded bool) {
 		}
 	})
 	return true
+}
+
+// hasShardLostALoad reports whether a shard that awaits a vouch is behind another in a table's loads.
+func (w *world) hasShardLostALoad(table string) bool {
+	found, err := load.FindTable(w.codec.Schema(), "card."+table)
+	w.must(err)
+	query := codec.InspectionOfTable(found.Ref()).Query()
+	var numbers []codec.Origin
+	for shard := range w.copies {
+		answer, err := w.Query(w.t.Context(), shard, query)
+		w.must(err)
+		state, err := codec.ParseTableState(answer)
+		w.must(err)
+		numbers = append(numbers, state.Last.Number)
+	}
+	for shard, number := range numbers {
+		if w.copies[shard][0].AwaitsVouch() && number < slices.Max(numbers) {
+			return true
+		}
+	}
+	return false
 }
 
 func containsAny(text string, parts ...string) bool {
