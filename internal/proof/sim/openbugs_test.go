@@ -130,3 +130,22 @@ func TestKnownABotsOnsetFailsOtherChecks(t *testing.T) {
 	})
 	knownbug.Expect(t, outages, failed > sent/100, "%d of %d other checks fail as a bot of ten times the traffic begins", failed, sent)
 }
+
+// It shows in about one story of five.
+func TestKnownAnOverloadsOnsetFlagsACardThatLacksNothing(t *testing.T) {
+	skipIfShort(t)
+	isFlagged := false
+	tellTimes(t, oneCore, 40, func(s *story) {
+		if isFlagged {
+			return
+		}
+		v, other := s.startService(50), s.newCrowd(1).callers[0]
+		v.offer(2.5, 0)
+		bot := v.tryCardSlowly()
+		a := bot.expectAllAttemptsOrAFlag(other)
+		isFlagged = a.Value == int64(bot.sent) && a.Doubt() != ""
+		v.expectRecovery()
+		v.payments.perSecond = 0
+	})
+	knownbug.Expect(t, "journal/bugs/needless-flags-that-remain.md", isFlagged, "a count of all attempts is flagged in an overload that is no flood")
+}
