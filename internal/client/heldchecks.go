@@ -16,6 +16,8 @@ type heldChecks struct {
 	// Their updates are in heldKeys.watched, from the number firstWatched on. All leave by due.
 	firstWatched int
 	due          flow.Instant
+	// hasDropped says that one of those updates found no memory. If its event has ended, it is no longer watched, and its name waits on a connection.
+	hasDropped bool
 }
 
 // isUntold reports whether the client keeps a held-back update, and no name stands for it.
@@ -23,18 +25,21 @@ func (c *Client) isUntold(w *write) bool {
 	return w.wasHeldBack && !w.done && !w.hasLeft() && w.watch.name == nil && !c.namesAtOnce(w)
 }
 
+func (w *write) wasDropped() bool { return w.wasHeldBack && w.done && !w.isSettled }
+
 func (w *write) hasLeft() bool { return w.conn != nil || w.isMerged }
 
 // finishedListFor returns where a check goes that is ending.
 func (c *Client) finishedListFor(k *Check) *Finished {
-	isUntold := false
+	h, wait, isUntold := &c.heldChecks, flow.HeldCheckWait, false
 	for i := 0; k.saveAfter != nil && i < len(k.saveAfter.writes); i++ {
-		isUntold = isUntold || c.isUntold(&k.saveAfter.writes[i])
+		w := &k.saveAfter.writes[i]
+		h.hasDropped = h.hasDropped || w.wasDropped()
+		isUntold = isUntold || w.wasDropped() || c.isUntold(w)
 	}
 	if !isUntold {
 		return &c.out.Finished
 	}
-	h, wait := &c.heldChecks, flow.HeldCheckWait
 	if h.due == flow.Never {
 		h.firstWatched = c.heldKeys.passed + len(c.heldKeys.watched)
 	}
@@ -66,6 +71,9 @@ func (c *Client) returnHeldChecks() flow.Instant {
 			c.nameKeyOf(w)
 			c.hurryName(w.watch.name, c.Primary(w.shard))
 		}
+	}
+	for i := 0; h.hasDropped && i < len(keys.conns); i++ {
+		keys.conns[i].heldKeysDue, keys.sendAt = c.now, c.now
 	}
 	c.out.Finished.include(h.ended)
 	*h = heldChecks{due: flow.Never}

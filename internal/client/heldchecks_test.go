@@ -77,6 +77,15 @@ func TestAHeldBackCheckReturnsOnlyOnceItsPrimaryHasBeenToldOfItsAttempt(t *testi
 	}
 }
 
+func TestAHeldBackCheckWhoseUpdatesFindNoMemoryReturnsOnlyOnceTheirKeysAreNamed(t *testing.T) {
+	l := newLimited(t, wire.Cuts{wire.CutOf(1)})
+	l.client.retries.refusedEvents = l.client.config.MaxPendingBytes / 2
+	a := l.attempt("c1", 0)
+	if l.pass(flow.HeldCheckWait); a.err == nil || !a.wasNamed {
+		t.Errorf("it ended with %v; known to the primary by name %t", a.err, a.wasNamed)
+	}
+}
+
 func TestAHeldBackCheckWaitsForAtMostHalfOfItsTimeAndNotForAClosingClient(t *testing.T) {
 	const timeout = 2 * time.Millisecond
 	l := newLimited(t, wire.Cuts{wire.CutOf(1)})

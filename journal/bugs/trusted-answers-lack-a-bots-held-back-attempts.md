@@ -10,6 +10,7 @@ State: fixed
 
 - A bot's hot key is named at once, and keeps the name for half a second after its last update. So does a flood's shard, from its first check on.
 - Other updates wait up to 4 ms for another check's packet, or half of the check's time if that is less. They then leave alone. If their window has no room, their key's name leaves instead.
+- An update that finds no memory is given up, and its name leaves before the check returns. The first fix missed this case, and sent that name up to 80 ms later.
 - A node may push an update back only once its key is named, since the node flags nothing for that.
 
 An answer that a primary keeps for a repeated check keeps the flag too.
@@ -24,7 +25,7 @@ An answer that a primary keeps for a repeated check keeps the flag too.
 **What no fix can give.** The packet may be lost, or wait in the node's socket while another client's check passes it. That holds for every check that fails without a reply: a node can't tell a client that is cut off from one that has no attempt.
 Clients of the seventh release keep the old gap. [A gateway's own refusals](a-refusing-gateway-tells-no-node.md) have it too.
 
-**Tests.** `TestAHeldBackCheckReturnsOnlyOnceItsPrimaryHasBeenToldOfItsAttempt`, for six kinds of overload. In the simulator, `TestNoTrustedAnswerLacksAHeldBackAttemptThoughItsClientIsPausedAtOnce`
+**Tests.** `TestAHeldBackCheckReturnsOnlyOnceItsPrimaryHasBeenToldOfItsAttempt`, for six kinds of overload, and `TestAHeldBackCheckWhoseUpdatesFindNoMemoryReturnsOnlyOnceTheirKeysAreNamed`. In the simulator, `TestNoTrustedAnswerLacksAHeldBackAttemptThoughItsClientIsPausedAtOnce`
 and `TestNoTrustedAnswerLacksAHotCardsHeldBackAttemptsThoughTheirClientIsPaused`, where attempt 253 counted 183 without the fix.
 
 **Cost.** A refusal takes up to 4 ms. Until a surge counts as a flood, a client may send each node a packet in every 4 ms. In the simulator at four times the capacity, the second and third eighths of a second answered 18 and 62% of the capacity,
