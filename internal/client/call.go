@@ -63,6 +63,8 @@ type Options struct {
 	Failure *api.Error
 	// ContextEnded says that Failure is only that of the caller's context. A check that saves after still saves its event.
 	ContextEnded bool
+	// HoldsBack, with ContextEnded, says that the caller itself refuses the check. It then ends as one that the client holds back (heldchecks.go).
+	HoldsBack bool
 }
 
 // call is what the client keeps of every Call.

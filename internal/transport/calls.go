@@ -62,11 +62,27 @@ func (c *Client) CheckAsync(ctx context.Context, check api.Check, done func(api.
 	c.StartCheck(ctx, check, callback[api.CheckResult](done))
 }
 
-// SaveAfter saves an event as a check with SaveAfter would whose caller has left. The event must not be changed afterwards.
-func (c *Client) SaveAfter(event *api.Event, onResult func(api.Result)) {
-	ended, end := context.WithCancel(context.Background())
-	end()
-	c.CheckAsync(ended, api.Check{Event: event, Save: api.SaveAfter, OnResult: onResult}, func(api.CheckResult, error) {})
+// HoldBack saves the events of checks with SaveAfter that the caller refuses for want of CPU. It returns once the nodes have been sent
+// the events' updates or the names of their keys. The events' strings must not be changed afterwards.
+func (c *Client) HoldBack(events []*api.Event, onResult func(api.Result)) {
+	defer fatal.OnPanic()
+	options := c.optionsOf(context.Background())
+	options.Failure, options.ContextEnded, options.HoldsBack = errHeldBack, true, true
+	options.Timeout, options.Expires = 1, false // so they wait for no other check's packet
+	var held sync.WaitGroup
+	held.Add(len(events))
+	done := callback[api.CheckResult](func(api.CheckResult, error) { held.Done() })
+	calls := make([]client.Call, len(events))
+	for i, event := range events {
+		calls[i] = client.NewCheck(c.directory.view(), options, api.Check{Event: event, Save: api.SaveAfter, OnResult: onResult}, nil, done)
+	}
+	c.lock(now())
+	c.startIntake()
+	for _, call := range calls {
+		c.startLocked(newCall{call: call})
+	}
+	c.unlock(thisGoroutine)
+	held.Wait()
 }
 
 // StartCheck is CheckAsync with a Receiver.
@@ -76,6 +92,7 @@ func (c *Client) StartCheck(ctx context.Context, check api.Check, done client.Re
 }
 
 var (
+	errHeldBack     = api.Errorf(api.CodeOverloaded, "the check was refused for want of CPU")
 	errPastDeadline = &api.Error{Code: api.CodeUnavailable, Message: "the call's timeout passed", Retryable: true, Cause: context.DeadlineExceeded}
 	errCanceled     = &api.Error{Code: api.CodeUnavailable, Message: "the context was canceled", Retryable: true, Cause: context.Canceled}
 )

@@ -83,9 +83,6 @@ func (c *Client) giveUp(g client.GivenUp) {
 	}
 }
 
-// MarkMissing has the windows of an event that its sender can't save marked incomplete. It doesn't wait, but Close does.
-func (c *Client) MarkMissing(event *api.Event) { c.markEvent(client.GivenUp{Event: event}) }
-
 // markConflict is client.Config.OnConflict. It takes a span, since the shard holds the event's ID.
 func (c *Client) markConflict(with *codec.Codec, event *api.Event, entity schema.EntityID) {
 	updates, _, _, _ := with.NewEncoder().AppendCheckEvent(nil, nil, event)

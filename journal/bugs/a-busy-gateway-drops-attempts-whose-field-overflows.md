@@ -13,4 +13,4 @@ The refusal told the caller to send the event to `/v1/events`, which rejects it 
 
 **Test.** `TestAGatewaySavesARefusedEventThatOnlyACheckAccepts` in `internal/daemon/httpapi`.
 
-**Cost.** An event with a long string is first tried in the batch.
+**Cost.** An event with a long string was first tried in the batch. The gateway has since come to [save all such events as a check would](a-refusing-gateway-tells-no-node.md).

@@ -8,7 +8,8 @@ Found by an independent tester.
 
 **Cause.** The gateway saves the events of the checks that it refuses, in batches. One failover filled their room, and it only counted the events that didn't fit, or that were unsaved after 10 s.
 
-**Fix.** It [marks](../marks-of-missing-events.md) both kinds, as the client does for the events that it gives up. A bot's thousands become one span, in the gateway and in the shard. It logs no line for each, since their callers were told to send them again.
+**Fix.** It [marks](../marks-of-missing-events.md) both kinds, as the client does for the events that it gives up. A bot's thousands become one span, in the gateway and in the shard.
+Its client has since [taken those events over](a-refusing-gateway-tells-no-node.md), and marks and logs them as its own.
 
 **Test.** `TestAGatewayMarksTheRefusedEventsThatItHasNoRoomFor` in `httpapi`.
 

@@ -23,7 +23,7 @@ An answer that a primary keeps for a repeated check keeps the flag too.
 | Names go wherever a deep queue sends updates | A client dialed a dead node 517 times in 10 s. Names now dial no node that is away. |
 
 **What no fix can give.** The packet may be lost, or wait in the node's socket while another client's check passes it. That holds for every check that fails without a reply: a node can't tell a client that is cut off from one that has no attempt.
-Clients of the seventh release keep the old gap. [A gateway's own refusals](a-refusing-gateway-tells-no-node.md) have it too.
+Clients of the seventh release keep the old gap. [A gateway's own refusals](a-refusing-gateway-tells-no-node.md) had it too.
 
 **Tests.** `TestAHeldBackCheckReturnsOnlyOnceItsPrimaryHasBeenToldOfItsAttempt`, for six kinds of overload, and `TestAHeldBackCheckWhoseUpdatesFindNoMemoryReturnsOnlyOnceTheirKeysAreNamed`. In the simulator, `TestNoTrustedAnswerLacksAHeldBackAttemptThoughItsClientIsPausedAtOnce`
 and `TestNoTrustedAnswerLacksAHotCardsHeldBackAttemptsThoughTheirClientIsPaused`, where attempt 253 counted 183 without the fix.

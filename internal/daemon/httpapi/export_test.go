@@ -2,11 +2,10 @@ package httpapi
 
 import "net/http"
 
-// KeepEvent does what follows the refusal of a check that has waited too long.
-func (g *Gateway) KeepEvent(r *http.Request, body []byte, isHot bool) { g.keepEvent(r, body, isHot) }
-
-// UseRoomForRefused leaves the gateway no room for the events of refused checks.
-func (g *Gateway) UseRoomForRefused() { g.refusedBytes.Add(maxRefusedBytes) }
+// RefuseCheck refuses a check as one that has waited too long.
+func (g *Gateway) RefuseCheck(w http.ResponseWriter, r *http.Request, body []byte) {
+	g.refuse(w, r, body, queueTooLong)
+}
 
 // UseAllDials has the gateway act as if it were trying as many tokens as it may.
 func (g *Gateway) UseAllDials() (end func()) {

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -35,8 +34,6 @@ type Gateway struct {
 	connections *Connections
 	log         *slog.Logger
 	queue       socketQueue
-	// refusedBytes is what the events of refused checks are charged.
-	refusedBytes atomic.Int64
 	// clientMemory keeps the clients of all tokens within the memory of one.
 	clientMemory transport.SharedMemory
 	// unjudged is the budget for the bodies of calls whose token is being dialled.
@@ -52,7 +49,6 @@ type Gateway struct {
 	closed        bool
 	dialling      sync.WaitGroup // of dials
 	closing       sync.WaitGroup // of retired clients
-	saving        sync.WaitGroup // of goWith
 
 	probing  sync.Mutex
 	probedAt time.Time
@@ -68,8 +64,7 @@ type tokenClient struct {
 
 	giveBack func()
 	hot      hotChecks
-
-	refused, refusedAsHot refusedBatch
+	refused  refusals
 
 	seeking sync.Mutex // held while the gateway looks for a restored cluster with this token
 
@@ -97,7 +92,6 @@ func (g *Gateway) Close() {
 	g.mu.Unlock()
 	g.dialling.Wait()
 	g.retireIf(func(*tokenClient) bool { return true })
-	g.saving.Wait()
 	g.mu.Lock()
 	for c := range g.retired {
 		g.closeRetired(c)

@@ -165,18 +165,20 @@ func (g *Gateway) serveCall(call *front.Call) {
 		g.ServeHTTP(call, call.Request)
 		return
 	}
-	header := call.Header()
-	header["Content-Type"], header["Content-Length"], header["Retry-After"] = contentTypeJSON, refusal.length, oneSecond
-	call.WriteHeader(http.StatusTooManyRequests)
-	_, _ = call.Write(refusal.body) // it fails only if the caller has gone
-	path, _ := endpointOf(call.Request.URL.Path)
-	g.metrics.byPath[path].refused.Inc()
-	c := g.connectedClient(security.BearerToken(call.Request))
-	if c == nil {
-		return // the reply has asked for the event
-	}
-	if !refusal.isHot {
+	g.refuse(call, call.Request, call.Body, refusal)
+}
+
+// refuse replies to a check that has waited too long. Without a client for its token, only the reply asks for its event.
+func (g *Gateway) refuse(w http.ResponseWriter, r *http.Request, body []byte, refusal queueReply) {
+	if c := g.connectedClient(security.BearerToken(r)); c != nil && !refusal.isHot {
 		c.client.NoteOverload()
 	}
-	g.keepEvent(call.Request, call.Body, refusal.isHot)
+	g.keepEvent(r, body, func() {
+		header := w.Header()
+		header["Content-Type"], header["Content-Length"], header["Retry-After"] = contentTypeJSON, refusal.length, oneSecond
+		w.WriteHeader(http.StatusTooManyRequests)
+		_, _ = w.Write(refusal.body) // it fails only if the caller has gone
+	})
+	path, _ := endpointOf(r.URL.Path)
+	g.metrics.byPath[path].refused.Inc()
 }
