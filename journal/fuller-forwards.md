@@ -28,6 +28,18 @@ A cell of CPU is the median of 11 to 30 turns. Only cells of one table compare. 
 
 The count bounds the wait where the load is high, and a dozen batches have already shared most of a step's cost. A node gathers only above 10,000 batches a second, so an idle one has no timer, and a fleet's nodes are as they were.
 
+**Wrong guess: a high rate of batches means that more will come.** One caller that waits for each check reaches that rate too, and [was held for over a millisecond](bugs/callers-that-wait-were-held-for-a-millisecond.md).
+So a node that sleeps through over a fifth of its gathers stops for a second. It has slept if a gather took over 0.8 ms and has under twelve batches.
+
+| three nodes on a crowded machine | gathers slept through | pauses |
+| --- | --- | --- |
+| the bad day in zones, 39,000 batches a second on each | 0.03 to 0.3% | none |
+| the same at 18,000 | 0.2 to 0.8% | none |
+| 3 or 8 callers that wait | one of the first few after each pause | one a second |
+| 32 such callers | 4 to 7% on a node that still gathers | on one or two of the nodes |
+
+We didn't build two other cures. Going by the node's CPU time would fail for callers that fill a core while nothing gathers. Taking the batches before the last loop sleeps would end most gathers of a node that is half idle.
+
 **Four stories had failed with a prototype.** [Its switches](../experiments/first-switches-of-the-tail.patch) are kept.
 
 | story | why |

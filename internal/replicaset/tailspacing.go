@@ -16,6 +16,9 @@ const (
 	gatherTime, gatheredBatches = 400 * time.Microsecond, 11
 	// They wait only on a node that has lately had one in each busyBatchGap. On any other, few would share a frame.
 	busyBatchGap = gatherTime / 4
+	// Callers that wait for their answers send nothing while their batches gather, so the loops fall asleep, for a millisecond at least.
+	// A node takes its batches at once for gatherPause if it has lately slept through more than one gather in sleepWeight+1.
+	gatherPause, sleepWeight = time.Second, 4
 )
 
 // batchSpacing decides which steps take the open batches.
@@ -23,14 +26,32 @@ type batchSpacing struct {
 	takenAt replica.Instant
 	// busyness gains busyBatchGap with each batch, and loses the time that passes.
 	busyness time.Duration
+	// sleepiness gains sleepWeight with each gather that the node has slept through, and loses one with each other.
+	sleepiness  int
+	pausedUntil replica.Instant
+	isGathering bool
 }
 
 // noteTaken reports whether the node is busy.
 func (s *batchSpacing) noteTaken(now replica.Instant, batches int) bool {
 	const busyFrom = 32 * busyBatchGap // more than one caller's burst has
+	if s.isGathering && batches > 0 {
+		s.noteGathered(now, batches)
+	}
 	s.busyness = min(max(s.busyness-(now-s.takenAt), 0)+time.Duration(batches)*busyBatchGap, 2*busyFrom)
-	s.takenAt = now
-	return s.busyness > busyFrom
+	isBusy := s.busyness > busyFrom && now >= s.pausedUntil
+	s.takenAt, s.isGathering = now, isBusy && batches > 0
+	return isBusy
+}
+
+// noteGathered keeps the sleepiness through a pause, so that one more gather suffices to begin the next.
+func (s *batchSpacing) noteGathered(now replica.Instant, batches int) {
+	const pauseFrom = 8 * sleepWeight // more than a few stalls give
+	if hasSlept := now-s.takenAt > 2*gatherTime && batches <= gatheredBatches; !hasSlept {
+		s.sleepiness = max(s.sleepiness-1, 0)
+	} else if s.sleepiness = min(s.sleepiness+sleepWeight, pauseFrom); s.sleepiness == pauseFrom {
+		s.pausedUntil = now + gatherPause
+	}
 }
 
 // hasBatchesToTake reports whether more are awaited than may gather.
@@ -57,7 +78,7 @@ func (h *Host) takeAwaitedShards() replica.Instant {
 	if rp.isBusy.Load() != isBusy {
 		rp.isBusy.Store(isBusy)
 	}
-	if isBusy && batches > 0 {
+	if h.spacing.isGathering {
 		due, mayGather = h.now.Mono+gatherTime, gatheredBatches
 	}
 	if rp.mayGather.Load() != mayGather { // before the shards are taken, or it could undo a stopGathering for one that isn't

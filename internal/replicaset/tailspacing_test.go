@@ -41,3 +41,44 @@ func TestBatchesGatherOnlyInOrdinarySteps(t *testing.T) {
 		}
 	}
 }
+
+// countGathers takes six batches at a time for ten seconds. length returns how long the nth gather lasts.
+func countGathers(length func(n int) time.Duration) (gathers, takes int) {
+	var s batchSpacing
+	for now := time.Hour; now < time.Hour+10*time.Second; takes++ {
+		if s.noteTaken(now, 6) {
+			now += length(gathers)
+			gathers++
+		} else {
+			now += 60 * time.Microsecond
+		}
+	}
+	return gathers, takes
+}
+
+func TestBatchesDoNotGatherForCallersThatWait(t *testing.T) {
+	const sleep = 1100 * time.Microsecond
+	for _, every := range []int{1, 2, 3} {
+		gathers, takes := countGathers(func(n int) time.Duration {
+			if n%every == 0 {
+				return sleep
+			}
+			return gatherTime
+		})
+		if gathers > 100 {
+			t.Errorf("%d of %d takes gathered, though the node slept through one gather in %d", gathers, takes, every)
+		}
+	}
+}
+
+func TestBatchesOfAnOpenLoadGatherInSpiteOfStalls(t *testing.T) {
+	gathers, takes := countGathers(func(n int) time.Duration {
+		if n%100 < 3 {
+			return 2 * time.Millisecond
+		}
+		return gatherTime
+	})
+	if gathers < takes*9/10 {
+		t.Errorf("only %d of %d takes gathered", gathers, takes)
+	}
+}
