@@ -19,8 +19,11 @@ func (c *Copy) needsAnnex(f *follower) bool {
 	}
 	isLate := c.commit < c.log.last() && c.env.Now()-c.lead.movedAt > LateCommit
 	return isLate || !c.log.membership().IsMajority(func(id NodeID) bool {
+		if id == c.self { // whose disk may stall like any other
+			return c.stored >= c.commit
+		}
 		other := c.lead.follower(id)
-		return id == c.self || other != f && (other.trustedMatch >= c.commit && c.env.Health(id).Alive || c.awaitsFirstAck(other))
+		return other != f && (other.trustedMatch >= c.commit && c.env.Health(id).Alive || c.awaitsFirstAck(other))
 	})
 }
 

@@ -58,6 +58,17 @@ func TestWritesResumeWhileTheOnlyOtherCopyLoads(t *testing.T) {
 	}
 }
 
+func TestAPrimaryWhoseDiskStallsHandsOverBesideALoad(t *testing.T) {
+	tell(t, shortTail.with(func(s *shape) { s.latency = 15 * time.Millisecond }), func(s *story) {
+		s.beginEndlessLoad()
+		s.probes.start(30 * time.Millisecond)
+		s.run(time.Second)
+		s.n1.diskStalled = true
+		s.expect(s.runUntil(4*time.Second, func() bool { return s.leads(s.n2) }), "n1 keeps the shard, and commits only when it is late")
+		s.expect(s.counts(s.save()), "the write doesn't count")
+	})
+}
+
 func TestAnAnnexEndsOnceItIsNotNeeded(t *testing.T) {
 	for name, end := range map[string]func(s *story, release func()){
 		"the load ends":          func(_ *story, release func()) { release() },
