@@ -47,6 +47,7 @@ func (h *Host) supersede(incarnation uint64) {
 	h.tails.Forget(tail.NewHolder(h.self, h.config.Rand.Uint64())) // a machine that goes back takes this memory with it
 	for _, g := range h.groups {
 		g.copy.Distrust()
+		h.stopTailLead(g) // without its batches it can't tell which have failed, and would have the holders drop them all
 		g.tail.held, g.tail.reports = tail.Place{}, tailReports{}
 		h.touch(g)
 	}

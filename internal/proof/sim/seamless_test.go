@@ -132,3 +132,31 @@ func TestInheritedEventsOutliveASuccessorThatCommitsNothing(t *testing.T) {
 		s.expectNothingLost(far, append(calls, k))
 	})
 }
+
+// The primary forgets its tail when it hears of the clone. Its last Forward gets no Confirm, so it would ask again.
+func TestAPrimaryThatForgetsItsTailInAHandoverHasNoHolderDropIt(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		sender, far := s.newClient(), s.newClient()
+		s.untilHoldersAre(s.machines...)
+		s.run(time.Second)
+		s.oracle.keyWithRoom(0, eventsPerKey)
+		votes := s.intercept(2, 3, replica.Vote)
+		s.planner.want(0, 2, 3, 1)
+		s.tellOnly(s.n1)
+		s.until("the call for votes", func() bool { return len(votes.held) > 0 })
+		calls := s.pendingChecks(sender, 3)
+		s.killSender(sender)
+
+		clone := s.n1.newClone()
+		clone.start()
+		s.until("n1's doubt", func() bool { return s.n1.process.host.Counters().Superseded > 0 })
+		clone.kill()
+		reconnect := s.network.cut(s.network.around(s.n1.id, false, true)...)
+		s.run(10 * time.Millisecond)
+		reconnect()
+		votes.deliver()
+		s.rules = nil
+		s.expectService()
+		s.expectCounted(far, calls)
+	})
+}
