@@ -22,6 +22,8 @@ The machine was running all of the project's tests on other cores.
 | 24,000 | 17,800; 16,200 | 13,500; 7,200 |
 | 36,000 | 9,700; 4,000 in the flood's first, else 7,100 | 8,500; 6,800 |
 
+Beside a bot on one card, honest checks gained: 39% of them failed in each of two runs, against 84 and 85%. More of the bot's were answered too. We did not trace why.
+
 A held-back event has a plan, a save of 3 KiB and a write for each entity, where a batch shared those. In a profile of the first variant below, that was about 12 µs for each refusal, against about 4.
 
 Whole runs at 36,000 a second, for 5 s each, could not rank the variants. The old code alone had 3,700 to 10,000 answers in five runs.
