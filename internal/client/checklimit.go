@@ -100,6 +100,7 @@ func (c *Client) noteCuts(n *node, r *read, reply *wire.Reply) {
 	// A node that has only too many large reads cuts nothing, and refuses those of hot keys.
 	if reply.Cuts != (wire.Cuts{}) || reply.Status == wire.Overloaded && reply.HotKey {
 		c.noteOverloaded(n)
+		c.dialForEvents(n)
 	}
 	if !reply.HotKey && len(limits.hotKeys) == 0 {
 		return

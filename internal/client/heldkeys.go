@@ -248,7 +248,7 @@ func (c *Client) connForNames(id shardmap.NodeID) *Conn {
 		return conn
 	}
 	if n.isAvoided() {
-		return n.conns[readOp]
+		return n.unlessItWaits(n.conns[readOp])
 	}
 	return c.eventConn(n)
 }

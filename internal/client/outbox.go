@@ -8,6 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/datagram"
 )
 
 // outbox holds the updates of checks' events that go to one node without their queries: the client has held the check back, the node has
@@ -192,9 +193,35 @@ func (c *Client) eventConn(n *node) *Conn {
 	}
 	isLarge := conn.channel != nil && c.outboxes.flightBytes > flow.SmallQueueBytes && (n.conns[writeOp] != nil || !flow.IsFleet(len(c.view.Nodes)))
 	if isLarge || conn.owed > flow.DeepQueue || conn.unacknowledgedBytes >= flow.FullBytes {
-		return c.connTo(n, writeOp)
+		conn = c.connTo(n, writeOp)
 	}
-	return conn
+	return n.unlessItWaits(conn)
+}
+
+// dialForEvents is for a node that has its client hold checks back. The reads may queue deeply at any moment, and a handshake would then
+// wait for the node too. A fleet's clients are too many to dial a busy node.
+func (c *Client) dialForEvents(n *node) {
+	if !flow.IsFleet(len(c.view.Nodes)) && n.path.failingSince[writeOp] == 0 && !c.closed {
+		c.connTo(n, writeOp)
+	}
+}
+
+// unlessItWaits returns the node's other connection if only that one sends at once. A client that is paused keeps whatever waits in it,
+// and no node would know of those attempts. A TCP connection for reads is no substitute, since no window bounds the queue ahead of them.
+func (n *node) unlessItWaits(preferred *Conn) *Conn {
+	switch reads, writes := n.conns[readOp], n.conns[writeOp]; {
+	case preferred.sendsAtOnce():
+	case writes.sendsAtOnce():
+		return writes
+	case reads.sendsAtOnce() && reads.channel != nil:
+		return reads
+	}
+	return preferred
+}
+
+// sendsAtOnce is false for a connection that is nil or still dialing, or whose channel may be full by the end of the step.
+func (conn *Conn) sendsAtOnce() bool {
+	return conn != nil && conn.connected && (conn.channel == nil || conn.channel.HasRoomFor(conn.frames.Len()+datagram.WindowBytes/4))
 }
 
 // noteEventServed widens the window that an update has left, unless it yields and the node has no time to spare.

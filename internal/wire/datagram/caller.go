@@ -93,6 +93,9 @@ func (c *Caller) Write(frames []byte, wallMs int64) {
 // Unconfirmed reports whether the node may lack some of what was written.
 func (c *Caller) Unconfirmed() bool { return c.unconfirmed.len > 0 }
 
+// HasRoomFor reports whether so many more bytes would leave at once. Those beyond the window wait in the caller.
+func (c *Caller) HasRoomFor(bytes int) bool { return c.unconfirmed.len+bytes <= int(c.window) }
+
 // IsProbing reports whether nothing authentic has come since the event Probing.
 func (c *Caller) IsProbing() bool { return c.isProbing }
 
