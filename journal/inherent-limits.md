@@ -30,7 +30,7 @@ To refuse it is then to refuse healthy use. Someone who wrote none of the argume
 | A top-up misses a lost retry whose row has the time of an earlier try that never arrived, if that time [lies before the gap](bugs/a-top-up-counts-a-retry-twice.md). | An event that was never sent. |
 | A `TRUNCATE` or a dropped partition for which the connector sends nothing leaves a table's rows. With `acks=1`, a clean election can cut records that nobody has read. | A quiet table, or a quiet producer. |
 | A placeholder that the connector has renamed is saved. So is a default in place of a `NULL`, in a record without its envelope and schema. | A row that has that value. |
-| With `message.key.columns` and without `REPLICA IDENTITY FULL`, an update of the key leaves the old row, unless [the row shows another primary key](bugs/a-records-key-passed-for-the-primary-key.md). Likewise a delete whose default meets the `where` is believed, if no schema names that default. | An update of another column, or a whole row, in a table with that primary key. |
+| With `message.key.columns` and without `REPLICA IDENTITY FULL`, a delete whose default meets the `where` is believed, if no schema names that default and [the row shows no other primary key](bugs/a-records-key-passed-for-the-primary-key.md). | The delete of a whole row, in a table with that primary key. |
 | An ordinary event with `database`, `table`, `data`, the `type` `update` or `delete`, and `xid` or `old`, is skipped until `--changes` lists it. | Maxwell's record. |
 | A column such as `_id` gives way to the field's own, even if they differ. | A document store's export, whose own ID comes beside the event's. |
 | Decisions that come between an editor's reading their file and replacing it are lost. | Lines that were erased on purpose. |
