@@ -137,13 +137,16 @@ func TestAPartialErasureShowsAfterItsTypeWasDropped(t *testing.T) {
 // The import blocks the key as a payee, where the erasure didn't search, on the one shard that its event reaches.
 func TestAnImportLeavesAWholeErasureWhole(t *testing.T) {
 	withoutCheck, _, _ := strings.Cut(payees, "checks:")
-	c := newCluster(t, 1, codec.NewestRules, withoutCheck)
-	c.live(payment{id: "1", time: noon, card: "gone", shop: "other", amount: 1})
-	c.eraseEverywhere("card", "gone")
-	c.evolve(payees)
-	c.chunk(api.Import{Job: "j"}, payment{id: "2", time: noon - hour, card: "c0", shop: "gone", amount: 1})
-	c.restore(c.backUp())
-	c.wantPartial()
+	// Under rules 7 the import blocks the key in its new field. Later rules have done that at the change of the schema.
+	for rules := codec.RulesV7; rules <= codec.NewestRules; rules++ {
+		c := newCluster(t, 1, rules, withoutCheck)
+		c.live(payment{id: "1", time: noon, card: "gone", shop: "other", amount: 1})
+		c.eraseEverywhere("card", "gone")
+		c.evolve(payees)
+		c.chunk(api.Import{Job: "j"}, payment{id: "2", time: noon - hour, card: "c0", shop: "gone", amount: 1})
+		c.restore(c.backUp())
+		c.wantPartial()
+	}
 }
 
 func TestAnImportDoesNotStandInForAShardsPartOfAnErasure(t *testing.T) {

@@ -11,6 +11,8 @@ var debtGuards = []guard{
 		"h.oweEarlierBatches(g, covered.Epoch)", "_ = covered"},
 	{"debts: answers are flagged before a loss is marked", simulator, "replicaset/readpath.go",
 		"r.Query.MayLackPending = v.MayLackPending", "_ = v"},
-	{"debts: a held-back hot key is named at once", simulator, "client/heldkeys.go",
-		"if c.namesAtOnce(w) {", "if false {"},
+	{"debts: a held-back check waits until its attempt is told", simulator, "client/heldchecks.go",
+		"if !isUntold {", "if true || !isUntold {"},
+	{"debts: a primary that forgets its tail stops leading it", simulator, "replicaset/incarnation.go",
+		"h.stopTailLead(g)", "_ = g"},
 }
