@@ -279,17 +279,19 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A corrected record is refused, or leaves a flag](bugs/corrections-that-leave-a-flag.md)
 - [A first try that reaches its primary twice is told `duplicate`](bugs/a-first-try-that-arrives-twice.md)
 - [A repair or a second fill takes a file that is slightly wrong](bugs/jobs-that-miss-a-wrong-file.md)
+- [An old reset holds a client up for a second](bugs/an-old-reset-holds-a-client-up-for-a-second.md)
 - [Calls fail or wait for too long at the limits](bugs/outages-at-the-limits.md)
 - [Healthy use flags answers that are right](bugs/needless-flags-that-remain.md)
 - [Some printed cures are refused, or leave their flag](bugs/printed-cures-that-fail.md)
 - [Some records of a stream give a wrong answer with no flag](bugs/records-that-are-misread-with-no-flag.md)
 - [Some replies and messages mislead](bugs/replies-that-mislead.md)
-- [Trusted answers lack the attempts that an overloaded gateway has refused](bugs/a-refusing-gateway-tells-no-node.md)
+- [Two seeds outrun the judge's allowances](bugs/two-seeds-outrun-the-judges-allowances.md)
 
 ### Partly fixed
 
 - [A row that moved to another partition of its table counted twice](bugs/a-moved-row-counted-twice.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
+- [Trusted answers lacked the attempts that a client was holding back](bugs/trusted-answers-lack-a-bots-held-back-attempts.md)
 
 ### Not reproduced
 
@@ -571,11 +573,13 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A planned stop can flag a few answers](bugs/a-planned-stop-can-flag-a-few-answers.md)
 - [A planned switch stopped a client's datagrams for a minute](bugs/a-switch-stops-datagrams-for-a-minute.md)
 - [A prefetch races with the growth of the pool](bugs/a-prefetch-races-with-the-pools-growth.md)
+- [A primary that forgets its tail has the holders drop theirs](bugs/a-primary-that-forgets-its-tail-has-the-holders-drop-theirs.md)
 - [A primary that gets no large packets keeps its shards](bugs/a-primary-that-gets-no-large-packets-stays.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
 - [A primary that returned after 13 minutes marked cards whose attempts were saved](bugs/a-long-absence-marks-saved-attempts.md)
 - [A primary that was cut off forgets the attempts of a dead sender](bugs/a-cut-off-primary-forgets-counted-events.md)
 - [A primary whose disk has no inodes stops its shards at the next schema change](bugs/a-primary-without-inodes-stops-its-shards.md)
+- [A primary with a stalled disk keeps turning its annex off](bugs/a-primary-with-a-stalled-disk-keeps-turning-its-annex-off.md)
 - [A primary's answer can lack `refusing_writes` while memory is short](bugs/a-primary-briefly-lacks-refusing-writes.md)
 - [A producer renames a field, and sums stop growing](bugs/a-producer-renames-a-field.md)
 - [A promoted region shares its consumer group with the replaced one](bugs/two-regions-share-a-consumer-group.md)
@@ -926,6 +930,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Beside an outgrown node, one failure left shards with no primary](bugs/one-failure-beside-an-outgrown-node.md)
 - [Buckets that replicated each other left two regions serving](bugs/replicas-of-an-archive-leave-two-regions.md)
 - [Callers guess from addresses whether a restore replaces their cluster](bugs/callers-guess-a-restore-from-addresses.md)
+- [Callers that wait were held for a millisecond](bugs/callers-that-wait-were-held-for-a-millisecond.md)
 - [Callers with a 10 ms timeout keep failing](bugs/short-timeouts-collapse.md)
 - [Callers with no token blocked a gateway](bugs/tokenless-callers-block-a-gateway.md)
 - [Canal's records are misread](bugs/canal-records-are-misread.md)
@@ -1126,7 +1131,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Three results that didn't say what became of their events](bugs/a-result-misstates-its-event.md)
 - [Three tests of real processes fail now and then](bugs/three-tests-fail-now-and-then.md)
 - [Trusted answers about a bot's card lack the attempts that clients hold back](bugs/trusted-answers-lack-held-back-attempts.md)
-- [Trusted answers lacked the attempts that a client was holding back](bugs/trusted-answers-lack-a-bots-held-back-attempts.md)
+- [Trusted answers lacked the attempts that an overloaded gateway had refused](bugs/a-refusing-gateway-tells-no-node.md)
 - [Twenty trusted attempts passed a limit of ten, since a successor went by an old roster](bugs/a-successor-with-an-old-roster-rescues-behind-its-writes.md)
 - [Two S3 servers refuse the SDK's defaults](bugs/two-s3-servers-refuse-the-sdks-defaults.md)
 - [Two checks that save in different ways get the same count](bugs/two-checks-get-one-count.md)

@@ -164,5 +164,12 @@ func (w *busyUser) compare() {
 		if want := show(w.askShard(applied, q)); !alike(w.codec.Schema().Entity("user").Object(q.Object), got, want) {
 			w.t.Fatalf("at entry %d, %+v got\n%s\nfrom the overlay, and once its events are applied\n%s", w.index, q, got, want)
 		}
+		// An object says where it is stored, so an overlay that kept one from before a move would look in the wrong place.
+		running := w.other.store.parsedSchema
+		for _, o := range kept.overlays {
+			if o.basis.schema == running && slices.ContainsFunc(o.inputs, func(in input) bool { return !slices.Contains(running.objects, in.object) }) {
+				w.t.Fatalf("at entry %d, an overlay has been read with the objects of an earlier schema", w.index)
+			}
+		}
 	}
 }
