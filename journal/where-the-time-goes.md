@@ -373,3 +373,5 @@ We wrote these questions down before borrowing machines. One machine can't answe
 
 1. What do a check's CPU, its packets and its wait beside bare packets come to now at full size, and what do they in `1bcdac62` on the same machines?
 2. Do the new rules for Forwards, for datagrams that the kernel segments, for handovers and for returning nodes behave with 96 nodes, also through a kill and a lost zone?
+
+A sale then broke the fleet. Before borrowing 15 nodes, we added a third question: does `1bcdac62` take the same sale any better?
