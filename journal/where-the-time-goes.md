@@ -4,6 +4,7 @@
 In [a second run](#the-second-run) it took 1.4 times as long, since [the secondary passes the answer on](passed-answers.md) and [a node that stalls in pieces loses its primaries](slow-nodes.md).
 [Quick elections](electing-at-once.md) stayed calm there. In [a third](#the-third-run), 0.02% of checks were flagged and not 2.5%, and the p99 waited for a few robbed primaries that a rule had excused.
 In [a fourth](#the-fourth-run), without that excuse, the p99 was 1.0 to 1.7 times a direct round's, and not 2.3.
+In [a fifth](#the-fifth-run), a check cost as much as in `1bcdac62`, whatever a few busy nodes had gained, and a sale filled one node's socket.
 All sections before the second run are about the first.
 
 ## The questions
@@ -375,3 +376,87 @@ We wrote these questions down before borrowing machines. One machine can't answe
 2. Do the new rules for Forwards, for datagrams that the kernel segments, for handovers and for returning nodes behave with 96 nodes, also through a kill and a lost zone?
 
 A sale then broke the fleet. Before borrowing 15 nodes, we added a third question: does `1bcdac62` take the same sale any better?
+
+**The work on speed gains nothing in a fleet: a check takes 849 µs of the nodes' CPU in both builds, and about 26 packets.** A typical check took 1.6 times a direct round, and the p99 1.1, 1.3 and 3.2 times it. So 8 ms is still missed.
+Handovers and elections stayed calm, and no kill failed a check. **But [a sale](#a-sale-fills-one-nodes-socket) flagged 29% of all checks, and failed 7.5%.** None of 4.3 million judged answers was wrong, no event failed, and no node crashed.
+
+The machines were Zen 3 (family 25, model 1): slower than the fourth run's, but with 5% of the nodes' time stolen and not 13%.
+
+### The fifth table
+
+Commit `ef196c21` with its profile-guided build, and the same load and [method](#method), with no throwaway change. **The history is one event an account.** The judge saw about one answer in sixty.
+The two builds ran in the order below, each with its own clients, for 60 s on a new cluster with a new seed. Packets are those that the nodes' machines sent and received, less the bare ones.
+
+| build | stolen: nodes; callers | a check: p50; p99, ms | bare and direct | bare, by a second node | good | bare and direct, within 8 ms | flagged; unanswered, of 3.6 million | elections; handovers | a node's CPU for a check, µs | its packets |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `ef196c21` | 6%; 7% | 6.4; 152 | 4.0; 48 | 6.3; 56 | 70% | 82% | 12,491; 189 | 28; 403 | 852 | 25.2 |
+| `1bcdac62` | 5%; 6% | 6.0; 44 | 3.8; 35 | 5.8; 41 | 76% | 87% | 38; 0 | 4; 325 | 852 | 25.7 |
+| `ef196c21` | 5%; 7% | 6.1; 34 | 3.8; 26 | 5.8; 32 | 76% | 89% | 97; 0 | 11; 441 | 850 | 25.4 |
+| `1bcdac62` | 4%; 7% | 5.9; 36 | 3.8; 29 | 5.7; 35 | 78% | 87% | 44; 0 | 1; 323 | 846 | 26.0 |
+| `ef196c21` | 3%; 4% | 5.3; 26 | 3.2; 23 | 4.9; 29 | 85% | 91% | 7; 0 | 0; 254 | 846 | 25.8 |
+| `1bcdac62` | 5%; 6% | 5.6; 35 | 3.8; 37 | 6.1; 46 | 81% | 83% | 93; 0 | 8; 251 | 851 | 25.6 |
+
+In the first row, the judge's machine lost 38% of its time, and its tunnel dropped 1,370 packets. It sends 2.4 times as many checks as another caller. It had 99% of the flags, and all 189 failures, which said `hot_key` without a bot. Without it the p99 is 30 ms, beside a direct 29.
+A typical check took 1.59 to 1.63 times the direct round in the new build, and 1.49 to 1.60 in the old. So the new one is no quicker, and may be a little slower.
+
+The rows of checks and batches below pool the new build's three runs. The start and the history are of the second, and the faults followed the first.
+
+| phase | half | 90% | last | the limit, and how we counted it | compute | kernel | network | disk | stolen | idle, and for what | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| start: from `init` until a node is ready | 1.7 s | 1.7 s | 5.9 s | 0.1 s, as above | 2 | 3 | 7 | 0 | 2 | 86: as in the third run | Slower machines. The last two had 47 and 27% stolen, and all others were ready after 1.8 s. |
+| history: a loader's share of 60 million events | 11 s | 13 s | 22 s | 8 s: the CPU time that the machines used, over all their cores. The nodes' own is 3 s. | 15 | 9 | 31 | 3 | 4 | 38: as above | A slower machine. The last had 38% stolen, and the median one 2%. |
+| **a typical check: 5.9 ms;** by load machine | 5.8 ms | 6.4 ms | 10.2 ms | **3.7 ms** for the slowest of four bare round trips; **5.6 ms** if a second node sends each reply | 8 | 6 | 27 | 1 | 5 | 53: for packets. A read spends 0.06 ms in its node. | A slower machine with more work: the judge's, with 19% stolen. |
+| **the slowest 1% of checks: 61 ms;** by load machine | 22 ms | 51 ms | ∞ | **32 ms** direct; **39 ms** by a second node | | | | | | the same runs | Over 1% of the judge's checks were flagged. Without it the p99 is 28 ms, beside a direct 26. The next three callers had 10 to 14% stolen. |
+| a typical acknowledgement of a batch: 80 ms; by consumer | 80 ms | 82 ms | 82 ms | 10 ms: to a second node and back, and an fsync of 2.8 ms | | | | | | for gathering and rounds, by design. A write spends 17 ms in its node. | There is no tail to speak of. |
+| the slowest 1% of those: 115 ms; by consumer | 109 ms | 134 ms | 287 ms | 64 ms: that route's p99, and the fsync's of up to 16 ms | | | | | | the same runs | Probably as for checks. |
+| a kill of a node that led 6 shards: each load machine's longest check in that second | 82 ms | 103 ms | 324 ms | 42 to 51 ms: the median machine's longest in each of the four seconds before | 8 | 6 | 27 | 1 | 5 | 54: for packets | Seconds without a fault had a last as late. 613 checks were flagged, and none failed. |
+| a lost zone: the same | 217 ms | 249 ms | 280 ms | 15 to 28 ms, likewise | 10 | 7 | 28 | 1 | 5 | 50: for packets. All 143 elections fell within that second. | Waiting for others, since all callers waited alike. 1,430 checks were flagged, and none failed. |
+| recovery: from that zone's restart until a node is ready | 6.4 s | 12.7 s | 16.1 s | 2.5 s, which the quickest took | 13 | 10 | 25 | 2 | 4 | 45: for [the logs of its last copies](#the-new-rules-with-96-nodes) | Waiting for others. The last five had 2 to 8% stolen, and nothing to replay. 34 checks were flagged meanwhile. |
+
+The host stole 3% of the median node's time in the steady runs, 9% at the 90th percentile, and 21% of the worst. No machine is left out of these tables, and none sat out a run.
+We killed three nodes in turn. One led four shards, and its kill flagged 54 checks. The third led nothing. While the zone was gone, a typical check took 8.2 ms beside a direct 3.9.
+A check's own event was counted by plain reads after 45 ms, and after 64 to 262 at the p99, which misses the bound of 50. The judge's machine times that.
+
+With a timeout of 10 ms, for 20 s with 3% stolen, 5.2% of checks failed, and 4.7% of the bare rounds took longer than that too. 73 checks were flagged, and none failed as `hot_key`.
+
+### The new rules with 96 nodes
+
+| rule | what we saw |
+| --- | --- |
+| [Fuller Forwards](fuller-forwards.md) | A node gathers batches only above 10,000 a second, and a node here has 2,500 reads on average, and the busiest about 9,000. Frames took 6.8 datagrams a check in both builds. Datagrams to clients fell from 6.2 to 5.9. |
+| [Segmented datagrams](cheaper-turns.md) | They hardly apply, since a frame seldom has a second piece. The nodes counted 12.7 datagrams a check, and the kernel 12.6 sends. These tunnels are no test of a network card. |
+| Handovers | No second without a fault had over 6 elections. Up to 22 nodes counted as slow at a time, and a node with over 45% stolen led nothing, in all 186 such seconds. The new build had a fifth more handovers, and 39 elections against 13, but 28 of those were in one run. |
+| [Returns, shard by shard](returns-shard-by-shard.md) | Three seconds after the zone's restart, 26 of its 32 nodes led 92 shards. With `1bcdac62`, 16 led 64. **But the nodes were ready later:** half after 6.4 s against 3.7, and all after 16 against 14. Each build lost one zone. |
+
+**What the last nodes to return waited for.** The last five led all their own shards within 6 s. Then a few other copies waited on each, and caught up one at a time, while the node used 0.6 of a core.
+A primary sends one shard's old log at a time, and slows that to a twentieth of a core while its answers take over 4 ms. That is probably the cause. We didn't record the senders' pace.
+
+### A sale fills one node's socket
+
+For 20 s, one merchant had 30,000 more checks a second, with a timeout of 2 s. **Only 42% of all checks were good. 515,000 had `may_miss_concurrent`, and 135,000 failed, nearly all as `hot_key`.** Together that is a little more than the sale's own 600,000.
+Batches took up to 8 s at a second's p99. The failures ended with the sale, and the flags fell to 7 a second within 5 s. [The first run](#pushing-it) had no flag in a sale, on quicker machines.
+
+- The merchant's primary received about 33,000 packets a second, and its socket dropped 5,000 to 19,000 a second for want of room. The node used 1.3 cores and the tunnel 1.8, and a fifth of the machine was idle.
+- The shard's nodes counted as slow, with 2 to 3% stolen. So the shard moved to another node and back, and the flood went with it.
+- That primary led four shards before the sale, and six for most of it. So [the rule that moves a sale's neighbours](a-sale-a-bot-and-a-surge.md#moving-a-sales-neighbours) didn't relieve it.
+
+**It is not new.** Fifteen nodes of the same kind had a node's usual load, all 960 clients, and the same 30,000 checks more for 14 s. The sale is then three quarters of all checks. Each row is a new cluster with a new merchant, in this order.
+
+| build | stolen | trusted, at any wait | flagged | failed | a batch's p99, s | datagrams that the nodes' sockets dropped | handovers |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `1bcdac62` | 7% | 22% | 40% | 38% | 5.8 | 86,000 | 118 |
+| `ef196c21` | 9% | 23% | 35% | 42% | 7.7 | 108,000 | 221 |
+| `1bcdac62` | 9% | 24% | 55% | 21% | 5.0 | 102,000 | 192 |
+| `ef196c21` | 4% | 25% | 42% | 33% | 3.7 | 123,000 | 139 |
+
+In both builds, about as many checks were trusted as were not the sale's. No judged answer was wrong. In the second row one event failed as `too_late`, probably a late one that the backlog made later still.
+We didn't trace why a node with idle cores drops datagrams, or try a smaller sale.
+
+### What stands in the way after the fifth
+
+1. **The network.** The machines computed for 8% of the time, and their tunnels worked for 27%. A typical check takes 1.05 times the bare packets of its own route, and 88% of direct rounds came within 8 ms. These machines can show nothing about 99.9%.
+2. **A fleet's node pays for waking, and for single packets.** In a run of its own, `perf` on six nodes gave the kernel 49% of the node's time, and half of that was where threads are woken and switched. The engine had 14%, Go's runtime 7% and ciphers 3%.
+   The savings on a few busy nodes come from fuller turns and frames, and a node with 625 checks a second has little to fill them with.
+3. **One node can't take a whole fleet's sale** on these machines, and no more nodes help one key.
+4. **A returning zone's last node** takes six times as long as its quickest.
+5. **Batches** miss their bound of 100 ms at the p99, by 4 to 25 ms. A typical batch already takes 80 ms.
