@@ -279,6 +279,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A corrected record is refused, or leaves a flag](bugs/corrections-that-leave-a-flag.md)
 - [A first try that reaches its primary twice is told `duplicate`](bugs/a-first-try-that-arrives-twice.md)
 - [A repair or a second fill takes a file that is slightly wrong](bugs/jobs-that-miss-a-wrong-file.md)
+- [A sale fills one node's socket in a fleet](bugs/a-sale-fills-a-fleet-nodes-socket.md)
 - [An old reset holds a client up for a second](bugs/an-old-reset-holds-a-client-up-for-a-second.md)
 - [Calls fail or wait for too long at the limits](bugs/outages-at-the-limits.md)
 - [Healthy use flags answers that are right](bugs/needless-flags-that-remain.md)
