@@ -11,6 +11,31 @@
 | [Returns, shard by shard](returns-shard-by-shard.md) | A returning node refuses no events, and a rolling restart costs almost nothing. |
 | [The default number of shards](default-shards.md) | nothing: it stays 192 |
 
+## Capacity
+
+Commit c6d497d6, 1bcdac62 and Valkey 9.1 took turns on an idle Xeon (family 6, model 207) with nothing stolen, by [the manual's method](../docs/performance.md#capacity). Each search began at the last one's answer.
+A step is thousands of checks a second, and the p99 of checks and of acknowledgements in ms. Those in italics weren't held. The load sent at most 0.17 ms late at p99, and no judged answer was wrong.
+
+| build | seed | steps | µs a check at the best |
+| --- | --- | --- | --- |
+| 1bcdac62 | 102485094 | 55.0: 3.6, 40; 57.8: 5.6, 44; *60.6: 31, and events failed* | 102 |
+| | 4099725890 | 57.8: 3.3, 40; *60.6: 6.9, 63* | 99 |
+| | 1932155623 | 57.8: 3.5, 40; *60.6: 6.7, 51* | 100 |
+| c6d497d6 | 339444880 | 60.0: 2.3, 37; 63.0: 3.8, 40; 66.2: 4.0, 40; *72.9: 15, and events failed*; *69.5: 9.0, 4,981* | 89 |
+| | 1381952074 | 66.2: 3.1, 38; 69.5: 4.7, 42; 72.9: 4.7, 41; *80.4 and 76.6: events failed* | 81 |
+| | 1811956831 | 72.9: 4.2, 41; *76.6: 13, and events failed* | 81 |
+| Valkey | 704095661 | 15.0: 7.8, 38; 15.8: 6.7, 31; 16.5: 7.6, 31; *18.2: 9.0, 46*; *17.4: 8.7, 43* | 291 |
+| | 536273974 | 16.5: 7.4, 38; *17.4: 8.5, 41* | 274 |
+| | 3659834087 | 16.5: 6.8, 35; *17.4: 10.5, 70* | 274 |
+
+So three nodes went from 3.5 times Valkey to 4.4, and a check's CPU fell by 18%. The gains of the parts add up to less than that, and we didn't split the rest. A renewed profile and fuller batches at a higher load are in it.
+**The edge is sharp:** one notch above the capacity, a million calls failed within 30 s, as they did in one search of 1bcdac62. [A fleet gains nothing](where-the-time-goes.md#the-fifth-run).
+
+## Interfaces
+
+The round's first fixes, at a62ed3f7, took turns with 1bcdac62 on a quiet Zen 3, three runs each. Go's and HTTP's calls, imports of JSON Lines, CSV and Parquet, Kafka's consumer and replay each ran on a narrow and a wide input.
+Their ranges overlapped, and equal runs differed by up to a third, so no loss showed.
+
 ## A robbed host
 
 Two sets of runs met a Zen 3 whose host stole 3 to 10 of its 32 cores. They are void as figures, but they show what a deep shortage does.
