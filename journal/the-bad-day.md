@@ -244,7 +244,7 @@ These days weren't traced, so each cause is a reading of the rows.
 
 ## Each target, and why it is missed
 
-[The manual](../docs/scenarios.md#the-bad-day) has the release's own days. The figures here are from the linked pages, and each page names its commit. **Only the small size has run whole days,** since [the slice doesn't fit on 32 cores](#what-is-wrong-with-the-yardstick).
+[The manual](../docs/scenarios.md#the-bad-day) has the newest days, and [a later page](winning-back-speed.md) the work since this table. The figures here are from the linked pages, and each page names its commit. **Only the small size has run whole days,** since [the slice doesn't fit on 32 cores](#what-is-wrong-with-the-yardstick).
 
 | target | figure | cause | designs that were built |
 | --- | --- | --- | --- |

@@ -57,7 +57,49 @@ The machine seems to have grown quicker after the first round, with nothing stol
 
 ## The bad day
 
-[The manual](../docs/scenarios.md#the-bad-day) has the shares of good checks. The days ran in the order of the seeds 1903986597, 1777089955 and 279488767. The time ended before a680ff8b's third.
+*This release* is the seventh here. None of its 19.6 million judged answers was wrong.
+
+![The share of checks that were not good in each second of the day with a quiet host, in this release and the sixth](bad-day.svg)
+
+Commit 58aef5b7 ran the small size in turn with the sixth release, a680ff8b, on a virtual machine with 32 cores of a Zen 3 (AMD EPYC, family 25, model 1). A program first wrote to most of its memory, since [a fresh one is slower](the-bad-day.md#the-rig).
+The load is 21,200 checks a second. That is half of what one earlier search found for six nodes of a680ff8b on such a processor.
+
+    go build -o bin/ ./cmd/lately
+    bin/lately bench --scenario bad-day --check-capacity 42400 --seed SEED
+
+The sixth release gets the benchmark from [a patch](../docs/benchmarking.md#taking-the-manuals-figures), and `--router-cpus 0-5` to match. Its `--trouble` lists all but `new-feature`, whose fill it seldom finishes in time. It ran only two of the seeds.
+
+| good checks, % | seed 1777089955 | the sixth release | seed 279488767 | seed 1903986597 | the sixth release |
+| --- | --- | --- | --- | --- | --- |
+| cores that the host stole | 0.06 | 0.06 | 0.50 | 1.39 | 0.69 |
+| **the whole run** (target 99.9) | **98.3** | | **94.9** | **79.5** | |
+| that, without `new-feature` | 97.7 | 84.5 | 93.6 | 86.7 | 78.8 |
+| **its worst ten seconds** (target 99) | **81.5** | 13.9 | **48.0** | **0** | 6.2 |
+| bare packets | 99.998 | 99.97 | 99.99 | 97.9 | 98.9 |
+| their worst ten seconds | 99.97 | 99.5 | 99.8 | 28.6 | 67.3 |
+| `sale` | 92.8 | 50.2 | 86.8 | 61.4 † | 47.6 † |
+| `new-disk` | 95.0 | 81.0 | 96.6 | 97.0 | 83.6 |
+| `rolling-restart` | 96.1 | 96.7 | 99.5 | 98.6 | 96.9 |
+| `bad-link` | 97.5 | 99.1 | 99.97 | 99.4 | 99.0 |
+| `lost-zone` | 98.4 | 20.1 | 98.5 | 79.8 † | 16.9 |
+| `bot` | 98.4 | 93.7 | 99.3 | 88.0 † | 83.0 † |
+| `freeze` | 98.9 | 94.5 | 99.6 | 73.2 † | 86.2 † |
+| `growth` | 99.2 | 98.2 | 81.9 † | 84.9 † | 97.3 |
+| `kill` | 99.2 | 96.2 | 99.2 | 83.0 † | 92.8 † |
+| `new-feature` | 99.7 |  | 99.1 | 37.5 † |  |
+| `cut` | 99.8 | 94.9 | 99.4 | 98.3 | 95.8 |
+| `slow-machine` | 99.8 | 84.1 | 99.8 | 76.8 † | 60.8 † |
+| `none` | 99.98 | 99.8 | 99.94 | 99.4 | 99.89 |
+| a check's median, ms; bare packets took 1.4 to 1.5 | 2.9 | 2.2 | 2.9 | 3.5 | 2.4 |
+| the nodes' cores in `none`, of 12 | 7.3 | 6.8 | 8.1 | 8.4 | 6.3 |
+| the load sent late at p99, ms | 0.6 | 1.5 | 1.2 | 5.0 | 4.0 |
+| failed events | 0 | 0 | 0 | **112,538** | 0 |
+
+† The host stole 0.45 to 4 cores during that row.
+
+**The command failed on two of this release's days.** With seed 1903986597, events failed. The host stole four cores during that day's fill, and for over ten seconds no check was good. With seed 279488767, the fill was unfinished when the day's time ended, 139 s into its row.
+
+The days ran in the order of the seeds 1903986597, 1777089955 and 279488767. The time ended before a680ff8b's third.
 Each cell here has the row's seconds, its bad checks in thousands, and the cores stolen.
 
 | trouble | seed 1777089955 | a680ff8b | seed 279488767 | seed 1903986597 | a680ff8b |
